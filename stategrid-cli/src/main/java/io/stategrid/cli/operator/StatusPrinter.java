@@ -139,7 +139,8 @@ final class StatusPrinter {
       Figures figures = member.statistics();
       if (figures != null) {
         describeTransfers(figures.counters())
-            .forEach(text -> lines.add("  %s %s: %s".formatted(member.hostName(), member.address(), text)));
+            .forEach(text ->
+                lines.add("  %s %s: %s".formatted(member.hostName(), member.address(), text)));
       }
     }
 

@@ -14,7 +14,7 @@ import org.agrona.MutableDirectBuffer;
  * over it from that position to the {@code asOfIndex} of its last chunk.
  *
  * <pre>
- *  0 flags u8        CALLERS, FIRST, LAST, SEALED, PATCH
+ *  0 flags u8        CALLERS, FIRST, LAST, SEALED, PATCH, SIZED
  *  1 startEpoch i32
  *  5 startIndex i64
  * 13 asOfIndex i64   the replica's last index when this chunk was written
@@ -36,6 +36,11 @@ public final class SnapshotChunk {
    * its caller table is that of this chunk's {@code asOfIndex}.
    */
   public static final int PATCH = 16;
+
+  /**
+   * Never on disk: the rows follow an i32, the approximate number of rows of the first one's table.
+   */
+  public static final int SIZED = 32;
 
   private static final int START_EPOCH_OFFSET = 1;
   private static final int START_INDEX_OFFSET = 5;
@@ -82,16 +87,31 @@ public final class SnapshotChunk {
   /** Passes each row of a valid chunk without the CALLERS flag to {@code loader}, as one batch. */
   public static void loadRows(
       DirectBuffer buffer, int offset, int length, WriteBatch batch, RowLoader loader) {
+    int rowsOffset = getRowsOffset(buffer, offset);
+    if (hasFlag(buffer, offset, SIZED) && rowsOffset < offset + length) {
+      batch.expectRows(getTableId(buffer, rowsOffset), buffer.getInt(offset + HEADER_LENGTH));
+    }
+
     batch.begin();
     try {
-      for (int item = offset + HEADER_LENGTH; item < offset + length; ) {
+      for (int item = rowsOffset; item < offset + length; ) {
         int record = item + RowCursor.ITEM_HEADER_LENGTH;
         item =
             loader.loadRow(buffer.getLong(item), buffer, record, buffer.getLong(item + Long.BYTES));
       }
     } finally {
       batch.end();
+      batch.expectRows(0, 0);
     }
+  }
+
+  /** Returns the table id of the row at {@code itemOffset}. */
+  public static int getTableId(DirectBuffer buffer, int itemOffset) {
+    return RowRecord.getTableId(buffer, itemOffset + RowCursor.ITEM_HEADER_LENGTH);
+  }
+
+  private static int getRowsOffset(DirectBuffer buffer, int offset) {
+    return offset + HEADER_LENGTH + (hasFlag(buffer, offset, SIZED) ? Integer.BYTES : 0);
   }
 
   /**
@@ -102,6 +122,7 @@ public final class SnapshotChunk {
   public static int skipChunk(MessageReader reader) {
     DirectBuffer buffer = reader.getBuffer();
     int offset = reader.skip(HEADER_LENGTH);
+    reader.skip(getRowsOffset(buffer, offset) - offset - HEADER_LENGTH);
     int payloadLength = reader.getRemainingLength();
     int position = reader.skip(payloadLength);
     int limit = position + payloadLength;

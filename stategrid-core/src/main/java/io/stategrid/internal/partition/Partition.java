@@ -131,6 +131,8 @@ final class Partition implements LogSource {
     if (primary != null) {
       updatePrimary(primary, state);
     }
+
+    updateSnapshotSources(newest, state);
   }
 
   /** Until the member has seen the partition served, its log may be the best that is left. */
@@ -270,7 +272,7 @@ final class Partition implements LogSource {
   public SnapshotCursor openSnapshot(boolean isForCopy, TableFilter tables) {
     return isForCopy
         ? replica.getState().openCopySnapshot(tables)
-        : replica.getState().openReplicaSnapshot();
+        : replica.getState().openReplicaSnapshot(tables);
   }
 
   @Override
@@ -298,6 +300,19 @@ final class Partition implements LogSource {
         replica.discard();
       }
     }
+  }
+
+  private void updateSnapshotSources(ReplicaSet newest, ClusterState state) {
+    List<ReplicaId> loaded =
+        newest.getReplicas().stream()
+            .filter(id -> id.memberId() != context.getMemberId())
+            .filter(id ->
+                !assignment.learners().contains(id) && Availability.isMemberRunning(state, id))
+            .toList();
+    boolean isPrimary = newest.primary().memberId() == context.getMemberId();
+    follower.setReplicas(
+        isPrimary ? new long[0] : loaded.stream().mapToLong(ReplicaId::memberId).toArray(),
+        !assignment.proposed().isEmpty() && newest.hasMember(context.getMemberId()));
   }
 
   /** Takes {@code memberId} as the primary of {@code epoch}, unless that epoch is fenced. */

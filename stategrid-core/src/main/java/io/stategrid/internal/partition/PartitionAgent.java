@@ -339,6 +339,8 @@ public final class PartitionAgent {
                 partition -> partition.getReplica().getAppliedState().getCallers().getCapacity())
             .sum());
     consumer.accept("replica_snapshots_loading", services.fetchScheduler().getDownloadCount());
+    consumer.accept("replica_loaded_bytes", services.fetchScheduler().getLoadedLength());
+    consumer.accept("replica_expected_bytes", services.fetchScheduler().getExpectedLength());
     consumer.accept("lease_duration_us", services.leasePolicy().getDurationNs() / 1000);
   }
 

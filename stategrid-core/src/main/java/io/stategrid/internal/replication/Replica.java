@@ -181,7 +181,7 @@ public final class Replica implements LogSink {
     if (loadingContent != null) {
       loadingContent
           .state()
-          .applyEntries(entries.getBuffer(), entries.getOffset(), entries.getLength());
+          .addEntries(entries.getBuffer(), entries.getOffset(), entries.getLength(), applier);
       loadingContent.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
       if (patch != null) {
         ReplicaPatch.collectKeys(entries, true, patch.deletedKeys());

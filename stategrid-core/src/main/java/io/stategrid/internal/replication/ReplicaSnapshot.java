@@ -15,9 +15,13 @@ final class ReplicaSnapshot implements SnapshotCursor {
   /** No window limits a transfer's first chunk, so it has no rows and at most this many bytes. */
   private static final int FIRST_PAYLOAD_LENGTH = 1024;
 
+  /** Short, because each chunk of a checkpoint delays a healthy primary. */
+  private static final int CHECKPOINT_CHUNK_LENGTH =
+      SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY;
+
   private final ReplicaState state;
   private final RowCursor rows;
-  private final int rowChunkLength;
+  private final boolean isCheckpoint;
   private final int startEpoch;
   private final long startIndex;
   private final int startFlags;
@@ -35,9 +39,9 @@ final class ReplicaSnapshot implements SnapshotCursor {
       ReplicaState state,
       RowCursor rows,
       boolean hasCallers,
-      int rowChunkLength,
+      boolean isCheckpoint,
       @Nullable ConflictingTail tail) {
-    this.rowChunkLength = rowChunkLength;
+    this.isCheckpoint = isCheckpoint;
     this.state = state;
     this.rows = rows;
     startEpoch = tail == null ? state.getLastEpoch() : tail.commonEpoch();
@@ -52,6 +56,7 @@ final class ReplicaSnapshot implements SnapshotCursor {
 
   @Override
   public int writeChunk(MutableDirectBuffer buffer, int offset) {
+    state.applyPendingEntries();
     boolean isFirst = !hasStarted;
     int flags = isFirst ? startFlags : 0;
     hasStarted = true;
@@ -68,7 +73,22 @@ final class ReplicaSnapshot implements SnapshotCursor {
       end += length;
       flags |= SnapshotChunk.CALLERS;
     } else if (!isFirst) {
-      end = rows.writeRows(buffer, end, offset + rowChunkLength);
+      boolean isSized = !isCheckpoint && (startFlags & SnapshotChunk.PATCH) == 0;
+      int rowsOffset = end + (isSized ? Integer.BYTES : 0);
+      end =
+          rows.writeRows(
+              buffer,
+              rowsOffset,
+              offset + (isCheckpoint ? CHECKPOINT_CHUNK_LENGTH : MAX_CHUNK_LENGTH));
+      if (isSized) {
+        long rowCount =
+            end == rowsOffset
+                ? 0
+                : state.getRows().estimateRowCount(SnapshotChunk.getTableId(buffer, rowsOffset));
+        buffer.putInt(rowsOffset - Integer.BYTES, Math.clamp(rowCount, 0, Integer.MAX_VALUE));
+        flags |= SnapshotChunk.SIZED;
+      }
+
       isDone = rows.isDone();
       flags |= isDone ? SnapshotChunk.LAST : 0;
     }

@@ -1,11 +1,11 @@
 package io.stategrid.internal.replication;
 
-import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.EntryPacker;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
+import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.TableFilter;
@@ -248,31 +248,20 @@ public final class ReplicaState implements StoredReplica {
     }
   }
 
-  /** Opens a checkpoint. Its chunks are short, because each one delays a healthy primary. */
+  /** Opens a checkpoint. */
   @Override
   public SnapshotCursor openSnapshot() {
-    return new ReplicaSnapshot(
-        this,
-        rows.openCursor(_ -> true),
-        true,
-        SnapshotChunk.HEADER_LENGTH + RowCursor.MIN_CAPACITY,
-        null);
+    return new ReplicaSnapshot(this, rows.openCursor(_ -> true), true, true, null);
   }
 
-  /** Opens a snapshot for another replica. */
-  public SnapshotCursor openReplicaSnapshot() {
-    return new ReplicaSnapshot(
-        this, rows.openCursor(_ -> true), true, SnapshotCursor.MAX_CHUNK_LENGTH, null);
+  /** Opens a snapshot of {@code tables} for another replica, which takes all, or an export. */
+  public SnapshotCursor openReplicaSnapshot(TableFilter tables) {
+    return new ReplicaSnapshot(this, rows.openCursor(tables::isSelected), true, false, null);
   }
 
   /** Opens the {@link ReplicaPatch} for another replica's {@code tail}. */
   public SnapshotCursor openPatch(ConflictingTail tail) {
-    return new ReplicaSnapshot(
-        this,
-        ReplicaPatch.openCursor(rows, tail.keys()),
-        true,
-        SnapshotCursor.MAX_CHUNK_LENGTH,
-        tail);
+    return new ReplicaSnapshot(this, ReplicaPatch.openCursor(rows, tail.keys()), true, false, tail);
   }
 
   /** Writes the rows of {@code patch}, and takes its callers and its position. */
@@ -292,8 +281,7 @@ public final class ReplicaState implements StoredReplica {
 
   /** Opens a snapshot of the copied tables alone. */
   public SnapshotCursor openCopySnapshot(TableFilter tables) {
-    return new ReplicaSnapshot(
-        this, rows.openCursor(tables::isCopied), false, SnapshotCursor.MAX_CHUNK_LENGTH, null);
+    return new ReplicaSnapshot(this, rows.openCursor(tables::isCopied), false, false, null);
   }
 
   @Override

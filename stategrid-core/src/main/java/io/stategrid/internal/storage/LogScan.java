@@ -220,7 +220,8 @@ final class LogScan {
   private void setBase(int partitionId, @Nullable Checkpoint checkpoint, long recordEnd) {
     checkpoints[partitionId] = checkpoint;
     basePositions[partitionId] = recordEnd;
-    checkpointChunkPositions[partitionId] = checkpoint == null ? new long[0] : chunkPositions[partitionId].toLongArray();
+    checkpointChunkPositions[partitionId] =
+        checkpoint == null ? new long[0] : chunkPositions[partitionId].toLongArray();
     partitionsWithLostCheckpoint.clear(partitionId);
   }
 }

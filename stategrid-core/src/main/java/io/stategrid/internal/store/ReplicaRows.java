@@ -16,6 +16,8 @@ public final class ReplicaRows extends PartitionRows {
   /** A search for a long key takes only the key length from its key object. */
   private static final RowData ANY_LONG_KEY = new RowData();
 
+  private static final int SAMPLE_SEGMENT_COUNT = 8;
+
   private long rowCount;
   private long byteCount;
 
@@ -173,6 +175,22 @@ public final class ReplicaRows extends PartitionRows {
   public IntStream findTableIds() {
     flushWrites();
     return getTables().stream().filter(table -> !table.isEmpty()).mapToInt(RowTable::getTableId);
+  }
+
+  /** Extrapolates the number of rows of a table from its first segments. */
+  public long estimateRowCount(int tableId) {
+    RowTable table = findTable(tableId);
+    long sampleRowCount = 0;
+    int position = 0;
+    for (int count = 0;
+        table != null && count < SAMPLE_SEGMENT_COUNT && position < RowTable.END_POSITION;
+        count++) {
+      long segment = table.getSegment(position);
+      sampleRowCount += Segment.getRowCount(pool.getAddress(segment));
+      position = RowTable.getRangeEnd(segment, position);
+    }
+
+    return position == 0 ? 0 : sampleRowCount * RowTable.END_POSITION / position;
   }
 
   public long getRowCount() {

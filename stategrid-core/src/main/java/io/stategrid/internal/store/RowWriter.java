@@ -27,6 +27,10 @@ final class RowWriter {
     return longKeyWrite;
   }
 
+  SegmentRebuilder getRebuilder() {
+    return rebuilder;
+  }
+
   RowSweeper getSweeper() {
     return sweeper;
   }

@@ -13,6 +13,8 @@ final class SegmentRebuilder {
   /** What a block costs beyond its content, in bytes: its header, and a second cache miss. */
   private static final int BLOCK_COST = 40;
 
+  private static final int MIN_EARLY_SPLIT_ROW_COUNT = 16;
+
   private final MemoryPool pool;
 
   // The rows of the segment that is being rebuilt, by inline stride / 8. The last class is for all
@@ -23,8 +25,19 @@ final class SegmentRebuilder {
   private long[] slots = new long[0];
   private long[] hashes = new long[0];
 
+  /** While a snapshot is loaded: a table, and the number of rows that it will have. */
+  private int expectedTableId;
+
+  private long expectedRowCount;
+
   SegmentRebuilder(MemoryPool pool) {
     this.pool = pool;
+  }
+
+  /** Lets a table grow to {@code newRowCount} rows in few large steps. 0 ends that. */
+  void expectRows(int tableId, long newRowCount) {
+    expectedTableId = tableId;
+    expectedRowCount = newRowCount;
   }
 
   /** Makes room in the segment at {@code position} for a new row with these lengths. */
@@ -111,29 +124,55 @@ final class SegmentRebuilder {
   private void replaceSegment(RowTable table, int position, int stride) {
     long segment = table.getSegment(position);
     int depth = Segment.getDepth(segment);
-    if ((long) Segment.computeCapacity(rowCount) * stride > table.getOwner().getSegmentSplitLength()
+    int splitLength = table.getOwner().getSegmentSplitLength();
+    int expectedCount =
+        table.getTableId() == expectedTableId
+            ? Math.clamp(expectedRowCount >> depth, 0, Segment.MAX_CAPACITY)
+            : 0;
+    // Splitting a segment while it is still short saves copying its rows at every depth.
+    boolean willSplit =
+        expectedCount > Segment.MAX_CAPACITY / 2
+            || (long) Segment.computeCapacity(expectedCount) * stride > splitLength;
+    if (((long) Segment.computeCapacity(rowCount) * stride > splitLength
+            || (willSplit && rowCount >= MIN_EARLY_SPLIT_ROW_COUNT))
         && depth < RowTable.MAX_DEPTH) {
+      int minCount = willSplit ? MIN_EARLY_SPLIT_ROW_COUNT : 0;
       long splitBit = Long.MIN_VALUE >>> depth;
       int positionBit = RowTable.getPosition(splitBit);
-      long lower = copyRows(segment, stride, depth + 1, splitBit, 0);
-      long upper = copyRows(segment, stride, depth + 1, splitBit, splitBit);
+      long lower = copyRows(segment, stride, depth + 1, splitBit, 0, minCount);
+      long upper = copyRows(segment, stride, depth + 1, splitBit, splitBit, minCount);
       // In this order, a scan that has finished the lower half cannot meet the old segment next.
       table.publishSegment(upper, position | positionBit);
       table.publishSegment(lower, position & ~positionBit);
     } else {
-      table.publishSegment(copyRows(segment, stride, depth, 0, 0), position);
+      int minCount = willSplit ? MIN_EARLY_SPLIT_ROW_COUNT : selectNextCount(expectedCount);
+      table.publishSegment(copyRows(segment, stride, depth, 0, 0, minCount), position);
     }
     table.invalidateReads();
     table.freeSegment(segment, stride);
   }
 
-  /** Returns a new segment with the rows whose hash has {@code expectedBits} in {@code mask}. */
-  private long copyRows(long source, int stride, int depth, long mask, long expectedBits) {
+  /** Returns the next step of a growth by a factor of 4 that ends at {@code expectedCount}. */
+  private int selectNextCount(int expectedCount) {
+    int count = expectedCount;
+    while (count / 4 > 2 * rowCount) {
+      count /= 4;
+    }
+
+    return count;
+  }
+
+  /**
+   * Returns a new segment with the rows whose hash has {@code expectedBits} in {@code mask}, and
+   * with room for at least {@code minCount} rows.
+   */
+  private long copyRows(
+      long source, int stride, int depth, long mask, long expectedBits, int minCount) {
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       count += (hashes[row] & mask) == expectedBits ? 1 : 0;
     }
-    int capacity = Segment.computeCapacity(count);
+    int capacity = Segment.computeCapacity(Math.max(count, minCount));
     if (capacity > Segment.MAX_CAPACITY) {
       throw new IllegalStateException("rowCount=" + count + " keys have the same hash prefix");
     }

@@ -38,6 +38,12 @@ public final class WriteBatch {
     depth++;
   }
 
+  /** Announces that the next writes fill a table up to about {@code rowCount} rows. 0 ends that. */
+  public void expectRows(int tableId, long rowCount) {
+    // With a tenth less, the segments end between their least and their highest load.
+    writer.getRebuilder().expectRows(tableId, rowCount - rowCount / 10);
+  }
+
   /** Matches a {@link #begin}. */
   public void end() {
     if (--depth == 0) {

@@ -1,12 +1,12 @@
 package io.stategrid.internal.transfer;
 
-import java.util.function.ToLongFunction;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Divides one {@link ChunkWindow} among the snapshots that a group of followers is loading, and
@@ -15,6 +15,9 @@ import java.util.function.BooleanSupplier;
 final class DownloadScheduler {
   /** Of the chunks in transit and those that wait to be loaded. */
   private static final int MAX_UNLOADED_CHUNK_COUNT = 64;
+
+  /** Beside urgent snapshots, the others only get enough turns not to expire at their sources. */
+  static final int TURNS_PER_ORDINARY_TURN = 8;
 
   private static final long MAX_QUEUE_DELAY_NS = 500_000_000;
 
@@ -28,6 +31,9 @@ final class DownloadScheduler {
   private final List<LogFollower> followers = new ArrayList<>();
 
   private int nextLoaderIndex;
+  private int nextUrgentIndex;
+  private int urgentCount;
+  private long stepCount;
 
   /** A chunk that arrives later was not in the socket at this time. */
   private long pollTimeNs;
@@ -80,12 +86,31 @@ final class DownloadScheduler {
     }
 
     pollTimeNs = context.getNowNs();
-    boolean hasMore = timeSlice.runSteps(loader, hasBacklog);
+    urgentCount = 0;
+    for (int i = 0; i < followers.size(); i++) {
+      urgentCount += followers.get(i).isUrgent() ? 1 : 0;
+    }
+
+    boolean hasMore = timeSlice.runSteps(loader, hasBacklog, urgentCount > 0);
+    // The entries are live traffic, and so are not charged to the slice.
+    for (int i = 0; i < followers.size(); i++) {
+      followers.get(i).replayEntries();
+    }
+
     requestChunks();
     return hasMore;
   }
 
   private boolean loadNextChunk() {
+    boolean isUrgentTurn = urgentCount > 0 && ++stepCount % TURNS_PER_ORDINARY_TURN != 0;
+    for (int count = isUrgentTurn ? followers.size() : 0; count > 0; count--) {
+      nextUrgentIndex = (nextUrgentIndex + 1) % followers.size();
+      if (followers.get(nextUrgentIndex).isUrgent()
+          && followers.get(nextUrgentIndex).loadNextChunk()) {
+        return true;
+      }
+    }
+
     for (int count = followers.size(); count > 0; count--) {
       nextLoaderIndex = (nextLoaderIndex + 1) % followers.size();
       if (followers.get(nextLoaderIndex).loadNextChunk()) {
@@ -114,7 +139,11 @@ final class DownloadScheduler {
       LogFollower follower = followers.get(index);
       SnapshotDownload download = follower.getDownload();
       int previousCount = download.getInTransitCount();
-      int shareCount = Math.ceilDiv(window.getSize(), followers.size()) - previousCount;
+      int shareCount =
+          urgentCount == 0 || follower.isUrgent()
+              ? Math.ceilDiv(window.getSize(), urgentCount == 0 ? followers.size() : urgentCount)
+                  - previousCount
+              : (download.needsNextChunk() ? 1 : 0);
       // The queued chunks may all wait for missing ones.
       int memoryCount =
           Math.max(

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * header:        partitionId u16, isForCopy u8, requestId i64, isRouted u8, epoch i32
  * FETCH_ENTRIES: header, isLast u8, sourceIndex i64, section
  * FETCH_CHUNK:   header, transferId i64, chunkIndex i32, and unless that is UNKNOWN_TRANSFER:
- *                sendTimeNs i64, snapshotLength i64 (an estimate), SnapshotChunk
+ *                sendTimeNs i64, snapshotLength i64 (an estimate), asOfEpoch i32 (of the
+ *                entry at its asOfIndex), SnapshotChunk
  * </pre>
  *
  * <p>A replica whose last entry conflicts with the log first gets an empty section with a {@code
@@ -96,6 +97,7 @@ public final class FetchServer {
   private final ChangeEncoder changeEncoder = new ChangeEncoder();
   private long transferCount;
   private long nextExpiryNs;
+  private long urgentUntilNs;
 
   public FetchServer(MemberContext context, IntFunction<LogSource> sources, GapHandler gapHandler) {
     this.gapHandler = gapHandler;
@@ -111,7 +113,13 @@ public final class FetchServer {
     int epoch = reader.getInt();
     long transferId = reader.getLong();
     if (transferId != 0) {
-      onChunkRequest(key, isRouted, epoch, transferId, reader.getInt(), reader.getLong());
+      int firstIndex = reader.getInt();
+      long mask = reader.getLong();
+      if (reader.getBoolean()) {
+        urgentUntilNs = context.getRunTimeNs() + context.getRetryTimeoutNs();
+      }
+
+      onChunkRequest(key, isRouted, epoch, transferId, firstIndex, mask);
       return;
     }
 
@@ -155,13 +163,14 @@ public final class FetchServer {
     long runTimeNs = context.getRunTimeNs();
     if (runTimeNs > nextExpiryNs) {
       nextExpiryNs = runTimeNs + UPLOAD_TIMEOUT_NS;
-      uploads.keySet().stream()
-          .filter(key -> uploads.get(key).deadlineNs < runTimeNs)
+      uploads.entrySet().stream()
+          .filter(entry -> entry.getValue().deadlineNs < runTimeNs)
+          .map(Map.Entry::getKey)
           .toList()
           .forEach(this::closeUpload);
     }
 
-    return timeSlice.runSteps(sender, hasBacklog);
+    return timeSlice.runSteps(sender, hasBacklog, runTimeNs < urgentUntilNs);
   }
 
   private void answerFromLog(Request request, LogTail log, long limit) {
@@ -224,7 +233,7 @@ public final class FetchServer {
       FollowerKey key, boolean isRouted, int epoch, long transferId, int firstIndex, long mask) {
     LogSource source = sources.apply(key.partitionId());
     SnapshotUpload upload = uploads.get(key);
-    if (source.getFetchLimit(epoch, key.isForCopy()) < 0) {
+    if (!mayServe(source, key, epoch)) {
       return;
     }
 
@@ -264,9 +273,7 @@ public final class FetchServer {
   private boolean trySendChunk(FollowerKey key, SnapshotUpload upload) {
     LogSource source = sources.apply(key.partitionId());
     int chunkIndex = upload.findPendingIndex();
-    if (chunkIndex < 0
-        || upload.log != source.getLog()
-        || source.getFetchLimit(upload.epoch, key.isForCopy()) < 0) {
+    if (chunkIndex < 0 || upload.log != source.getLog() || !mayServe(source, key, upload.epoch)) {
       return false;
     }
 
@@ -283,11 +290,18 @@ public final class FetchServer {
         beginResponse(MessageType.FETCH_CHUNK, key, upload.requestId, upload.isRouted, upload.epoch)
             .putLong(upload.transferId)
             .putInt(chunkIndex)
-            .putLong(context.readClockNs()).putLong(upload.estimateLength())
+            .putLong(context.readClockNs())
+            .putLong(upload.estimateLength())
+            .putInt(chunk.asOfEpoch)
             .putBytes(chunk.buffer, 0, chunk.length);
     sendResponse(writer, key, upload.isRouted);
     context.add(Counter.SNAPSHOT_BYTES_SENT, chunk.length);
     return true;
+  }
+
+  /** A replica checks the chunks against its primary's log, so their source may have any role. */
+  private static boolean mayServe(LogSource source, FollowerKey key, int epoch) {
+    return !key.isForCopy() || source.getFetchLimit(epoch, true) >= 0;
   }
 
   private int countSavedChunks() {

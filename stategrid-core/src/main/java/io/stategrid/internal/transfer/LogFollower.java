@@ -12,6 +12,7 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * FETCH:       partitionId u16, isForCopy u8, isRouted u8, epoch i32, transferId i64, and then
  * if it is 0:  requestId i64, lastEpoch i32, lastIndex i64, untilIndex i64, minEntryCount i32,
  *              TableFilter, acceptsConflict u8, hasTail u8, ConflictingTail if it has one
- * otherwise:   firstIndex i32 (of the chunks that are missing), mask i64 (of those to send)
+ * otherwise:   firstIndex i32 (of the chunks that are missing), mask i64 (of those to send),
+ *              isUrgent u8
  * </pre>
  *
  * <p>Each request for entries asks for twice as many as have been pushed since the previous one, so
@@ -35,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  * <p>During a snapshot, the pushed entries are buffered, and applied up to the index at which the
  * last loaded chunk was written: a later chunk then overwrites no newer row. So a snapshot of any
  * duration needs the source's log tail only to repair a gap (I20).
+ *
+ * <p>A replica takes the chunks from a backup if it can, and keeps their source when the primary
+ * changes. Such a snapshot counts only if both the source's log at the last chunk and the sink's
+ * log end in the current epoch. Both are then prefixes of the primary's log, and the sink holds
+ * whatever earlier epochs have committed. An upload ends if its source's log is replaced.
  */
 public final class LogFollower {
   private static final Logger LOGGER = MemberLogger.of(LogFollower.class);
@@ -44,6 +51,9 @@ public final class LogFollower {
 
   /** The request for a patch is long. If it does not get through, a snapshot is requested. */
   private static final long PATCH_TIMEOUT_NS = 1_000_000_000;
+
+  /** A backup that is silent for this long is given up as the source of a snapshot. */
+  private static final long BACKUP_TIMEOUT_NS = 1_000_000_000;
 
   private static final long NO_SNAPSHOT = -1;
 
@@ -88,6 +98,15 @@ public final class LogFollower {
   /** The last entry that may be applied. It has no limit without a {@link #download}. */
   private long applyLimit = Long.MAX_VALUE;
 
+  /** The member that sends the chunks, or that the current request asks for a snapshot; or 0. */
+  private long chunkSourceId;
+
+  /** Whether the current snapshot's source has at any time been another member than the primary. */
+  private boolean isIndirect;
+
+  private boolean hasTriedBackup;
+  private long[] replicaIds = {};
+  private boolean isUrgent;
   private int loadedChunkCount;
   private long snapshotStartNs;
   private boolean isPatch;
@@ -120,20 +139,41 @@ public final class LogFollower {
   }
 
   /**
-   * Takes entries from {@code sourceMemberId} from now on, and abandons any fetch. Only a snapshot
-   * from the same source continues in a new epoch: the source restarts it if its log was replaced.
+   * Takes entries from {@code sourceMemberId} (0 if it is not known) from now on, and abandons any
+   * fetch. The chunks of a snapshot continue if their source is that member or one of the replicas,
+   * and this announces a new epoch or its primary.
    */
   public void follow(int epoch, long sourceMemberId) {
     finishRequest();
-    if (download == null || sourceMemberId != this.sourceMemberId || epoch == this.epoch) {
+    boolean isSameSource = sourceMemberId == chunkSourceId;
+    if (download == null
+        || (epoch == this.epoch && (sourceMemberId == 0 || this.sourceMemberId != 0))
+        || !(isSameSource
+            || (!isPatch && sourceMemberId != context.getMemberId() && isReplica(chunkSourceId)))) {
       abortSnapshot();
     }
+
+    isIndirect |= !isSameSource;
     this.epoch = epoch;
     this.sourceMemberId = sourceMemberId;
     bufferedRanges.clear();
     gapEndIndex = 0;
     pushedIndex = 0;
     requestPushedIndex = 0;
+  }
+
+  /**
+   * Sets the other members that may send the chunks of a replica's snapshot.
+   *
+   * @param memberIds the newest set's primary and its backups that have loaded
+   * @param isAwaited whether an epoch cannot open without this replica
+   */
+  public void setReplicas(long[] memberIds, boolean isAwaited) {
+    replicaIds = memberIds;
+    isUrgent = isAwaited;
+    if (download != null && chunkSourceId != sourceMemberId && !isReplica(chunkSourceId)) {
+      restartTransfer();
+    }
   }
 
   /** Only buffers pushed sections from now on, while the sink is filled by other means. */
@@ -235,13 +275,10 @@ public final class LogFollower {
   public void onResponse(byte type, long memberId, MessageReader reader) {
     boolean isAwaited = reader.getLong() == requestId && isFetching;
     boolean isRouted = reader.getBoolean();
-    if (reader.getInt() != epoch || memberId != sourceMemberId) {
-      return;
-    }
-
+    isAwaited &= reader.getInt() == epoch;
     if (type == MessageType.FETCH_CHUNK) {
-      onChunk(reader, isAwaited, isRouted);
-    } else if (isAwaited) {
+      onChunk(memberId, reader, isAwaited && memberId == getRequestTarget(), isRouted);
+    } else if (isAwaited && memberId == sourceMemberId) {
       timer.onResponse(isRouted);
       onEntries(reader);
     }
@@ -271,7 +308,18 @@ public final class LogFollower {
     bufferedRanges.clear();
   }
 
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
   void sendRequest() {
+    if (download == null && chunkSourceId != 0 && timer.getAttemptCount() > 0) {
+      finishRequest(); // The backup has not answered.
+      fetch();
+      return;
+    }
+
+    boolean isToBackup = getRequestTarget() != sourceMemberId;
     // A long response may be what has overrun a buffer, so a retry asks for a short one.
     long minEntryCount =
         timer.getAttemptCount() > 0 || requestPushedIndex == 0
@@ -283,17 +331,17 @@ public final class LogFollower {
 
     requestPushedIndex = pushedIndex;
     requestLastIndex = sink.getLastIndex();
-    timer.beginAttempt(sink.getLastIndex() <= 0 ? SNAPSHOT_TIMEOUT_NS : 0);
+    timer.beginAttempt(sink.getLastIndex() <= 0 || isToBackup ? SNAPSHOT_TIMEOUT_NS : 0);
 
     MessageWriter writer =
         beginRequest(timer)
             .putLong(0)
             .putLong(requestId)
             .putInt(sink.getLastEpoch())
-            .putLong(sink.getLastIndex())
+            .putLong(isToBackup ? -1 : sink.getLastIndex())
             .putLong(getUntilIndex(minEntryCount))
             .putInt(Math.clamp(minEntryCount, 0, Integer.MAX_VALUE));
-    context.getTableFilter().writeTo(writer);
+    (isCopy ? context.getTableFilter() : sink.getSnapshotTables()).writeTo(writer);
     ConflictingTail tail = timer.isSourceSilentFor(PATCH_TIMEOUT_NS) ? null : conflictingTail;
     writer
         .putBoolean(!isCopy && !hasConflict && !isPatchRefused && !isLoadingSnapshot())
@@ -302,7 +350,7 @@ public final class LogFollower {
       tail.writeTo(writer);
     }
 
-    timer.sendRequest(writer, sourceMemberId);
+    timer.sendRequest(writer, getRequestTarget());
   }
 
   SnapshotDownload getDownload() {
@@ -321,6 +369,11 @@ public final class LogFollower {
 
   /** Loads the next chunk, and returns false if it has not arrived. */
   boolean loadNextChunk() {
+    if (chunkSourceId != sourceMemberId && getActiveTimer().isSourceSilentFor(BACKUP_TIMEOUT_NS)) {
+      restartTransfer();
+      return true;
+    }
+
     DirectBuffer chunk = getDownload().getNextChunk();
     if (chunk == null) {
       return false;
@@ -329,6 +382,33 @@ public final class LogFollower {
     int length = getDownload().getNextChunkLength();
     getDownload().removeNextChunk();
     loadChunk(chunk, 0, length);
+    return true;
+  }
+
+  private long getRequestTarget() {
+    return download == null && chunkSourceId != 0 ? chunkSourceId : sourceMemberId;
+  }
+
+  private boolean isReplica(long memberId) {
+    return Arrays.stream(replicaIds).anyMatch(id -> id == memberId);
+  }
+
+  /** Asks a backup for the snapshot that the primary has offered. It does so once for each load. */
+  private boolean tryRequestFromBackup() {
+    long[] backupIds = Arrays.stream(replicaIds).filter(id -> id != sourceMemberId).toArray();
+    // An epoch that waits for this replica counts its primary's chunks as progress.
+    if (hasTriedBackup
+        || isUrgent
+        || backupIds.length == 0
+        || !isReplica(sourceMemberId)
+        || isLoadingSnapshot()) {
+      return false;
+    }
+
+    finishRequest();
+    hasTriedBackup = true;
+    chunkSourceId = backupIds[partitionId % backupIds.length];
+    fetch();
     return true;
   }
 
@@ -355,7 +435,8 @@ public final class LogFollower {
   private void sendChunkRequest(long mask) {
     RequestTimer chunkTimer = getDownload().getTimer();
     chunkTimer.sendRequest(
-        getDownload().writeRequest(beginRequest(chunkTimer), mask), sourceMemberId);
+        getDownload().writeRequest(beginRequest(chunkTimer), mask).putBoolean(isUrgent),
+        chunkSourceId);
   }
 
   private void onEntries(MessageReader reader) {
@@ -408,10 +489,11 @@ public final class LogFollower {
     return bufferedRanges.hasOverflowed() ? gapEndIndex + minEntryCount : gapEndIndex;
   }
 
-  private void onChunk(MessageReader reader, boolean isAwaited, boolean isRouted) {
+  private void onChunk(long memberId, MessageReader reader, boolean isAwaited, boolean isRouted) {
     long transferId = reader.getLong();
     int chunkIndex = reader.getInt();
-    boolean isCurrent = download != null && download.transferId == transferId;
+    boolean isCurrent =
+        download != null && download.transferId == transferId && memberId == chunkSourceId;
     if (chunkIndex == FetchServer.UNKNOWN_TRANSFER) {
       // The source forgets a snapshot once every chunk has arrived.
       if (isCurrent && !getDownload().hasAllChunks()) {
@@ -422,9 +504,11 @@ public final class LogFollower {
     }
 
     DownloadScheduler downloads = scheduler.getDownloads();
-    long delayNs = downloads.measureQueueDelayNs(sourceMemberId, reader.getLong());
+    long delayNs = downloads.measureQueueDelayNs(memberId, reader.getLong());
     long snapshotLength = reader.getLong();
-    DirectBuffer buffer = reader.getBuffer(); int length = reader.getRemainingLength();
+    int asOfEpoch = reader.getInt();
+    DirectBuffer buffer = reader.getBuffer();
+    int length = reader.getRemainingLength();
     int offset = SnapshotChunk.skipChunk(reader);
     boolean isLast = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST);
     if (transferId == 0
@@ -439,11 +523,18 @@ public final class LogFollower {
       getDownload().getTimer().onResponse(isRouted);
       if (getDownload().addChunk(chunkIndex, buffer, offset, length, isLast, delayNs)) {
         downloads.onChunkReceived(delayNs);
+        getDownload().endEpoch = isLast ? asOfEpoch : getDownload().endEpoch;
       }
-    } else if (isAwaited && chunkIndex == 0 && beginSnapshot(buffer, offset)) {
+    } else if (isAwaited
+        && chunkIndex == 0
+        && (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.PATCH) || !tryRequestFromBackup())
+        && beginSnapshot(buffer, offset)) {
       timer.onResponse(isRouted);
+      chunkSourceId = memberId;
+      isIndirect = memberId != sourceMemberId;
       download = downloads.openDownload(this, transferId, isRouted);
       download.expectedLength = snapshotLength;
+      download.endEpoch = asOfEpoch;
       loadChunk(buffer, offset, length);
     }
   }
@@ -495,6 +586,11 @@ public final class LogFollower {
     long asOfIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
       sendChunkRequest(0); // Lets the source free its chunks.
+      if (isIndirect && getDownload().endEpoch != epoch) {
+        restartTransfer();
+        return;
+      }
+
       closeDownload();
       finishRequest();
       snapshotEndIndex = asOfIndex;
@@ -503,12 +599,11 @@ public final class LogFollower {
       fetch();
     } else if (!SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS)) {
       applyLimit = asOfIndex;
-      replayEntries();
     }
   }
 
   /** Applies the entries that no later chunk precedes, and fetches those that were not pushed. */
-  private void replayEntries() {
+  void replayEntries() {
     applyBufferedRanges();
     long lastIndex = sink.getLastIndex();
     if (lastIndex < Math.min(gapEndIndex, applyLimit) && !bufferedRanges.continuesAt(lastIndex)) {
@@ -520,13 +615,17 @@ public final class LogFollower {
     if (download != null) {
       scheduler.getDownloads().closeDownload(this);
       download = null;
+      chunkSourceId = 0;
       applyLimit = Long.MAX_VALUE;
     }
   }
 
   private void restartTransfer() {
+    abortSnapshot();
     follow(epoch, sourceMemberId);
-    fetch();
+    if (sourceMemberId != 0) {
+      fetch();
+    }
   }
 
   /** Applies the new part of {@code range}. Returns false if there is a gap or a divergence. */
@@ -559,13 +658,16 @@ public final class LogFollower {
   }
 
   private void completeSnapshotIfConsistent() {
-    if (isLoadingSnapshot() && sink.getLastIndex() >= snapshotEndIndex) {
+    if (isLoadingSnapshot()
+        && sink.getLastIndex() >= snapshotEndIndex
+        && (!isIndirect || sink.getLastEpoch() == epoch)) {
       isPatchRefused = !sink.canCompleteSnapshot();
       if (isPatchRefused) {
         restartTransfer();
         return;
       }
       snapshotEndIndex = NO_SNAPSHOT;
+      hasTriedBackup = false;
       Counter replicaCounter = isPatch ? Counter.REPLICA_PATCHES : Counter.REPLICA_SNAPSHOTS;
       context.increment(isCopy ? Counter.COPY_SNAPSHOTS : replicaCounter);
       sink.completeSnapshot();
@@ -602,6 +704,7 @@ public final class LogFollower {
       scheduler.cancel(this);
     }
     isFetching = false;
+    chunkSourceId = download == null ? 0 : chunkSourceId;
     timer.resetAttempts();
     hasConflict = false;
     conflictingTail = null;

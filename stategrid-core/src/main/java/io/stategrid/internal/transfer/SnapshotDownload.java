@@ -22,6 +22,9 @@ final class SnapshotDownload {
 
   final long transferId;
 
+  /** The epoch of the source's last entry when it wrote the last chunk. */
+  int endEpoch;
+
   // For status.
   long expectedLength;
   long loadedLength;

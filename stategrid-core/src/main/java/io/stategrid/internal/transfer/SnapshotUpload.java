@@ -13,6 +13,7 @@ final class SnapshotUpload {
   static final class Chunk {
     final UnsafeBuffer buffer = new UnsafeBuffer(new byte[SnapshotCursor.MAX_CHUNK_LENGTH]);
     int length;
+    int asOfEpoch;
   }
 
   private static final int MAX_FREE_CHUNK_COUNT = SnapshotDownload.MAX_CHUNK_COUNT;
@@ -94,6 +95,7 @@ final class SnapshotUpload {
     if (chunkIndex == getWrittenCount()) {
       Chunk chunk = freeChunks.isEmpty() ? new Chunk() : freeChunks.removeLast();
       chunk.length = cursor.writeChunk(chunk.buffer, 0);
+      chunk.asOfEpoch = log.getLastEpoch();
       savedChunks.add(chunk);
     }
 

@@ -160,7 +160,8 @@ final class ScriptedStream implements AutoCloseable {
   /** Answers a fetch with a chunk of one row, of a snapshot that began at {@code startIndex}. */
   void deliverChunk(int chunkIndex, int flags, long startIndex, long key, long version) {
     MessageWriter writer = beginResponse(MessageType.FETCH_CHUNK);
-    int chunk = writer.putLong(1).putInt(chunkIndex).putLong(nowNs).putLong(0).getPosition();
+    int chunk =
+        writer.putLong(1).putInt(chunkIndex).putLong(nowNs).putLong(0).putInt(1).getPosition();
     SnapshotChunk.putHeader(writer.getBuffer(), chunk, flags, 1, startIndex, startIndex);
     writer.setPosition(chunk + SnapshotChunk.HEADER_LENGTH);
     int record = writer.putLong(0).putLong(version).getPosition();

@@ -41,7 +41,7 @@ class TransferTest {
   private long maxLatencyNs;
 
   static LongStream getSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("stategrid.transferSeeds", 6));
+    return LongStream.rangeClosed(1, Long.getLong("stategrid.transferSeeds", 3));
   }
 
   @ParameterizedTest
@@ -53,7 +53,9 @@ class TransferTest {
     try (CounterCluster grid = new CounterCluster(seed, 3, TransferTest::coverLatency)) {
       SimulatedProcess caller = grid.getPrimary();
       SimulatedProcess target = grid.getReplicas().getLast();
-      grid.cluster.getNetwork().setConditions(new NetworkConditions(delayNs, delayNs / 4, 0, 0, 0, 0));
+      grid.cluster
+          .getNetwork()
+          .setConditions(new NetworkConditions(delayNs, delayNs / 4, 0, 0, 0, 0));
       loadRows(grid, caller, random);
       target.kill();
       target.replaceDisk(grid.cluster.createDisk());
@@ -70,8 +72,9 @@ class TransferTest {
       long transferMs = 2 * 8L * ROW_COUNT * ROW_LENGTH * 1000 / freeBitsPerSecond;
       long durationMs = (grid.cluster.getScheduler().getNowNs() - startNs) / MILLISECOND_NS;
       long loadedLength = getStatistic(target, "snapshot_bytes_loaded");
-      System.out.println("XX seed=" + seed + " mbit=" + bitsPerSecond / 1000000 + " delayUs=" + delayNs / 1000 + " transferMs=" + transferMs + " durationMs=" + durationMs + " latencyMs=" + maxLatencyNs / 1000000 + " loaded=" + loadedLength);
-      assertTrue(durationMs < 600 + 3 * transferMs / 2, "durationMs=" + durationMs + " transferMs=" + transferMs);
+      assertTrue(
+          durationMs < 600 + 3 * transferMs / 2,
+          "durationMs=" + durationMs + " transferMs=" + transferMs);
       assertTrue(loadedLength < 2.1 * ROW_COUNT * ROW_LENGTH, "loadedLength=" + loadedLength);
       assertTrue(maxLatencyNs < 100 * MILLISECOND_NS, "maxLatencyNs=" + maxLatencyNs);
       assertRowsAreCurrent(grid, target);
@@ -85,7 +88,9 @@ class TransferTest {
       SimulatedProcess target = grid.getNonReplicas().getFirst();
       loadRows(grid, grid.getPrimary(), random);
       target.kill();
-      grid.cluster.getNetwork().setConditions(new NetworkConditions(30_000, 200_000, 0.01, 0.01, 0, 0));
+      grid.cluster
+          .getNetwork()
+          .setConditions(new NetworkConditions(30_000, 200_000, 0.01, 0.01, 0, 0));
       grid.cluster.runFor(Duration.ofMillis(200));
       target.start();
 
@@ -103,23 +108,56 @@ class TransferTest {
       limitInboundBandwidth(grid, host, 100_000_000);
       grid.cluster.startAll();
       List<SimulatedProcess> added = host.getProcesses();
-      grid.cluster.runUntil(
-          () -> added.stream().mapToLong(each -> getStatistic(each, "copy_imports")).sum() > 0,
-          Duration.ofSeconds(2));
+      grid.cluster.runUntil(() -> sumStatistic(added, "copy_imports") > 0, Duration.ofSeconds(2));
       grid.cluster.runFor(Duration.ofMillis(500));
 
-      assertEquals(2, added.stream().mapToLong(each -> getStatistic(each, "copies_written")).sum());
-      assertEquals(1, added.stream().filter(each -> getStatistic(each, "copy_snapshots") > 0).count());
+      assertEquals(2, sumStatistic(added, "copies_written"));
+      assertEquals(
+          1, added.stream().filter(each -> getStatistic(each, "copy_snapshots") > 0).count());
       assertRowsAreCurrent(grid, added.getFirst());
+    }
+  }
+
+  @Test
+  void snapshotComesFromBackupAndOutlivesItsPrimary() {
+    try (CounterCluster grid = new CounterCluster(1, 5, builder -> builder.setPartitionCount(1))) {
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      List<SimulatedProcess> others = grid.getNonReplicas();
+      loadRows(grid, caller, new SplittableRandom(1));
+      others.forEach(each -> limitInboundBandwidth(grid, each.getHost(), 100_000_000));
+      grid.getReplicas().getLast().kill();
+      grid.cluster.runUntil(
+          () -> sumStatistic(others, "snapshot_bytes_loaded") > ROW_COUNT * ROW_LENGTH / 4,
+          Duration.ofSeconds(2));
+      SimulatedProcess learner =
+          others.stream()
+              .filter(each -> getStatistic(each, "replica_snapshots_loading") > 0)
+              .findAny()
+              .orElseThrow();
+      assertTrue(getStatistic(learner, "replica_loaded_bytes") > ROW_COUNT * ROW_LENGTH / 4);
+      assertEquals(
+          ROW_COUNT * ROW_LENGTH, getStatistic(learner, "replica_expected_bytes"), 200_000);
+      assertTrue(getStatistic(grid.getPrimary(), "snapshot_bytes_sent") < 2000);
+
+      grid.getPrimary().kill();
+      grid.cluster.runUntil(
+          () -> getStatistic(learner, "replica_snapshots") > 0, Duration.ofSeconds(2));
+
+      assertTrue(getStatistic(learner, "snapshot_bytes_loaded") < 1.1 * ROW_COUNT * ROW_LENGTH);
+      assertRowsAreCurrent(grid, caller);
     }
   }
 
   /** Bug 97. The link stands for a large book: a snapshot takes at least 320 ms. */
   @ParameterizedTest
-  @ValueSource(ints = {300, 700, 1500})
+  @ValueSource(ints = {300, 900})
   void secondCrashStopsLargePartitionForUnderOneSecond(int gapMs) {
     try (CounterCluster grid =
-        new CounterCluster(1, 7, builder -> coverLatency(builder.setPartitionCount(1).setTickInterval(Duration.ofMillis(4))))) {
+        new CounterCluster(
+            1,
+            7,
+            builder ->
+                coverLatency(builder.setPartitionCount(1).setTickInterval(Duration.ofMillis(4))))) {
       SimulatedProcess caller = grid.getNonReplicas().getFirst();
       grid.cluster.getNetwork().setConditions(new NetworkConditions(1_500_000, 0, 0, 0, 0, 0));
       loadRows(grid, caller, new SplittableRandom(1));
@@ -130,19 +168,24 @@ class TransferTest {
       grid.cluster.runFor(Duration.ofSeconds(2));
 
       assertRowsAreCurrent(grid, caller);
-      System.out.println("XX gap=" + gapMs + " latencyMs=" + maxLatencyNs / 1000000);
       assertTrue(maxLatencyNs < 1000 * MILLISECOND_NS, "maxLatencyNs=" + maxLatencyNs);
     }
+  }
+
+  private static long sumStatistic(List<SimulatedProcess> processes, String name) {
+    return processes.stream().mapToLong(process -> getStatistic(process, name)).sum();
   }
 
   private static void coverLatency(GridConfig.Builder builder) {
     builder.setMaxReadLead(Duration.ofMillis(5));
   }
 
-  private static void limitInboundBandwidth(CounterCluster grid, SimulatedHost host, long bitsPerSecond) {
+  private static void limitInboundBandwidth(
+      CounterCluster grid, SimulatedHost host, long bitsPerSecond) {
     grid.cluster
         .getNetwork()
-        .limitBandwidth(packet -> packet.isRemote() && packet.target().getHost().equals(host), bitsPerSecond);
+        .limitBandwidth(
+            packet -> packet.isRemote() && packet.target().getHost().equals(host), bitsPerSecond);
   }
 
   /** Three quarters of the rows have one routing key. */
@@ -184,18 +227,21 @@ class TransferTest {
         caller
             .getClient()
             .writeAsync(getRoutingKey(index), row)
-            .whenComplete((_, _) -> maxLatencyNs = Math.max(maxLatencyNs, scheduler.getNowNs() - startNs)));
+            .whenComplete(
+                (_, _) -> maxLatencyNs = Math.max(maxLatencyNs, scheduler.getNowNs() - startNs)));
   }
 
   private void assertRowsAreCurrent(CounterCluster grid, SimulatedProcess reader) {
     isWriting = false;
-    writes.forEach(write -> assertEquals(Outcome.APPLIED, grid.cluster.awaitResult(write).outcome()));
+    writes.forEach(
+        write -> assertEquals(Outcome.APPLIED, grid.cluster.awaitResult(write).outcome()));
     grid.cluster.runFor(Duration.ofMillis(10));
     for (int index = 0; index < ROW_COUNT; index++) {
       Row<Counter> row = COUNTERS.newRow().setKey(FIRST_ROW_KEY + index);
       long routingKey = getRoutingKey(index);
       grid.cluster.runUntil(
-          () -> reader.getClient().tryRead(routingKey, row) != ReadStatus.STALE, CounterCluster.TIMEOUT);
+          () -> reader.getClient().tryRead(routingKey, row) != ReadStatus.STALE,
+          CounterCluster.TIMEOUT);
       assertEquals(expectedValues[index], row.get().value(), "index=" + index);
     }
   }

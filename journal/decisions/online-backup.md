@@ -41,3 +41,12 @@ One caller's updates apply in order, so nothing waits between groups. The time b
 
 **Partition times** continue from the highest, as after a reboot of every host, so stored marks are invalid rather than too young. The cluster starts with a loss epoch, which
 leaves every book unreconciled without the core knowing what a book is.
+
+## Two faults after the snapshot protocol changed
+
+Snapshots then got a window, and began to replay the entries that the primary pushes. All backup tests still passed; reading the new follower showed two faults.
+
+- A snapshot could now complete outside the handler that stopped the export's follower. If the follower's next response came late, it applied further entries while the rows were being written, so a file could mix versions.
+  An almost simultaneous reply nearly always stopped the follower in time: the test had to lose that one first.
+- An export gets no pushes, so it fetched its entries only after the last chunk. If a snapshot outlasted the log tail, it started again for ever, and each new chunk counted as progress. The export now shows
+  the follower each chunk's log position as an empty push, and only a new highest chunk count resets the timeout.

@@ -4,6 +4,7 @@ import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PartitionView;
 import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.TableFilter;
@@ -39,6 +40,10 @@ final class PartitionExport implements LogSink {
   private @Nullable ReplicaState state;
   private boolean isLoaded;
   private long loadedChunkCount;
+  private long maxLoadedChunkCount;
+
+  /** The end of the primary's log when it wrote the last loaded chunk. */
+  private final LogRange sourcePosition = new LogRange();
 
   /** Once the primary has closed this time, no later epoch had opened before the start. */
   private long minReadTimeNs;
@@ -67,9 +72,9 @@ final class PartitionExport implements LogSink {
     return partitionId;
   }
 
-  /** Returns a count that rises while the snapshot arrives. */
+  /** Returns a count that rises while the snapshot arrives, but not when it only starts again. */
   long getLoadedChunkCount() {
-    return loadedChunkCount;
+    return maxLoadedChunkCount;
   }
 
   boolean isComplete() {
@@ -89,6 +94,7 @@ final class PartitionExport implements LogSink {
       follower.follow(epoch, primaryMemberId);
       follower.fetch();
     }
+    continueFollower();
     PartitionView view = localReader.openView(partitionId);
     if (view == null || view.getEpoch() != epoch) {
       return;
@@ -114,9 +120,7 @@ final class PartitionExport implements LogSink {
     if (follower != null) {
       follower.onResponse(type, memberId, reader);
     }
-    if (isLoaded) {
-      closeFollower();
-    }
+    continueFollower();
   }
 
   /** Reads the clocks and the ages of a complete export's rows. */
@@ -170,11 +174,13 @@ final class PartitionExport implements LogSink {
   public void beginSnapshot(int startEpoch, long startIndex) {
     abortSnapshot();
     state = new ReplicaState(partitionId, memory);
+    loadedChunkCount = 0;
   }
 
   @Override
   public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
-    loadedChunkCount++;
+    maxLoadedChunkCount = Math.max(maxLoadedChunkCount, ++loadedChunkCount);
+    sourcePosition.setPosition(epoch, SnapshotChunk.getAsOfIndex(buffer, offset));
     getState().loadSnapshotChunk(buffer, offset, length);
   }
 
@@ -190,6 +196,21 @@ final class PartitionExport implements LogSink {
     }
     state = null;
     isLoaded = false;
+  }
+
+  /**
+   * Stops the follower of a loaded state, which must not change again. Until then it stands in for
+   * the primary's pushes, which only replicas get: the follower fetches the entries that it is
+   * shown to lack, before the log tail drops them.
+   */
+  private void continueFollower() {
+    if (isLoaded) {
+      closeFollower();
+    } else if (follower != null
+        && state != null
+        && sourcePosition.getLastIndex() > getLastIndex()) {
+      follower.offer(sourcePosition);
+    }
   }
 
   private void closeFollower() {

@@ -26,8 +26,11 @@ import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.CatalogClient;
 import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.node.Node;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.TableFilter;
+import io.stategrid.internal.store.RowData;
+import io.stategrid.internal.store.RowRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +41,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +60,7 @@ class OnlineBackupTest {
   public record Clocks(long partitionTimeMs, long lastRebootTimeMs, long lossEpoch) {}
 
   private static final int ACCOUNT_COUNT = 8;
-  private static final int CELL_COUNT = 16;
+  private static final int CELL_COUNT = 48;
   private static final String PADDING = "x".repeat(6000);
   private static final Table<Cell> TOTALS = Table.of("totals", Cell.class);
   private static final Table<Cell> CELLS = Table.ofReplicasOnly("cells", Cell.class);
@@ -85,6 +89,7 @@ class OnlineBackupTest {
   private SimulatedCluster cluster;
   private SimulatedProcess operator;
   private Runnable waitHook = () -> {};
+  private Runnable callHook = () -> {};
   private int depositCount;
   private int inFlightCount;
 
@@ -92,6 +97,7 @@ class OnlineBackupTest {
       new AgentCaller() {
         @Override
         public <T extends @Nullable Object> T callAgent(Supplier<T> task) {
+          callHook.run();
           return task.get();
         }
 
@@ -111,8 +117,7 @@ class OnlineBackupTest {
   @ValueSource(ints = {1, 2, 3, 4})
   void restoresEachPartitionAtOneVersionThroughPacketLossAndFailovers(int seed) throws IOException {
     startSourceCluster(seed);
-    IntStream.range(0, ACCOUNT_COUNT * CELL_COUNT).forEach(_ -> submitDeposit());
-    cluster.runUntil(() -> inFlightCount == 0, TIMEOUT);
+    fillCells();
     long[] minTotals = acknowledgedTotals.clone();
     cluster
         .getNetwork()
@@ -140,6 +145,68 @@ class OnlineBackupTest {
       assertTrue(total >= minTotals[account], "account=" + account + " has total=" + total);
       assertEquals(total, sumCells(account), "account=" + account);
     }
+  }
+
+  /** The entries that were requested with the last chunk arrive while the rows are being read. */
+  @Test
+  void appliesNoEntryOnceTheSnapshotIsComplete() throws IOException {
+    startSourceCluster(1);
+    fillCells();
+    MutableBoolean isReading = new MutableBoolean();
+    Node node = operator.getNode();
+    operator.interceptMessages((sourceId, buffer, offset, length) -> {
+      // Loses the responses without rows or entries.
+      byte type = buffer.getByte(offset);
+      if (type == MessageType.FETCH_ENTRIES
+          ? length > 1000
+          : type != MessageType.FETCH_CHUNK || length > 40) {
+        node.onMessage(sourceId, buffer, offset, length);
+      }
+    });
+    RowData row = new RowData();
+    PartitionReader.Handler handler =
+        (_, _, buffer, offset, _) -> {
+          RowRecord.decode(buffer, offset, row);
+          assertEquals(
+              row.getTableId() == TOTALS.getId() ? CELL_COUNT : 1, row.getValue().getLong(0));
+          if (!isReading.get()) {
+            isReading.set(true);
+            callHook =
+                () -> {
+                  IntStream.range(0, 4 * CELL_COUNT).forEach(_ -> submitDeposit());
+                  cluster.runFor(Duration.ofMillis(200));
+                };
+          }
+        };
+
+    createReader().readPartitions(List.of(0), handler);
+    assertTrue(isReading.get());
+  }
+
+  @Test
+  void savesAPartitionWhoseSnapshotTakesLongerThanTheLogTailCovers() throws IOException {
+    startSourceCluster(1);
+    for (int key = 0; key < 5000; key++) {
+      Row<Cell> row = CELLS.newRow().setKey(key);
+      row.set(new Cell(1, PADDING));
+      var update = operator.getClient().writeAsync(0, row);
+      if (key % 40 == 39) {
+        cluster.awaitResult(update);
+      }
+    }
+    cluster.getNetwork().setConditions(new NetworkConditions(1_000_000, 0, 0, 0, 0, 0));
+    operator.startThread(() -> {
+      var _ = operator.getClient().updateAsync(DEPOSIT, 0, new Cell(0, ""));
+      return 300_000;
+    });
+    cluster.runFor(Duration.ofMillis(100));
+    long endNs = cluster.getScheduler().getNowNs() + Duration.ofSeconds(2).toNanos();
+    waitHook =
+        () ->
+            assertTrue(cluster.getScheduler().getNowNs() < endNs, "the snapshot keeps restarting");
+
+    saveBackup();
+    assertEquals(5001, new BackupReader(directory.resolve("backup")).getManifest().countRows());
   }
 
   @Test
@@ -286,6 +353,7 @@ class OnlineBackupTest {
 
   private void createTargetCluster(long seed, int partitionCount) throws IOException {
     waitHook = () -> {};
+    callHook = () -> {};
     cluster.close();
     createProcesses(seed, partitionCount);
     cluster.disableAutomaticCreation();
@@ -307,16 +375,18 @@ class OnlineBackupTest {
     };
   }
 
+  private PartitionReader createReader() {
+    return new PartitionReader(
+        caller, operator.getNode().getExportAgent(), TableFilter.ALL, Duration.ofSeconds(3));
+  }
+
   private void saveBackup() throws IOException {
     saveBackup(0);
   }
 
   private void saveBackup(long lastRoutingKey) throws IOException {
-    PartitionReader reader =
-        new PartitionReader(
-            caller, operator.getNode().getExportAgent(), TableFilter.ALL, Duration.ofSeconds(3));
     try (BackupWriter writer = new BackupWriter(directory.resolve("backup"))) {
-      writer.savePartitions(reader, lastRoutingKey, _ -> {});
+      writer.savePartitions(createReader(), lastRoutingKey, _ -> {});
       writer.saveManifest(1, "simulation", 0, Catalog.of(cluster.createConfig(operator)));
     }
   }
@@ -347,6 +417,13 @@ class OnlineBackupTest {
     cluster.runUntil(() -> cluster.getRunningProcesses().isEmpty(), TIMEOUT);
     cluster.runFor(downtime);
     cluster.startAll();
+  }
+
+  private void fillCells() {
+    while (depositCount < ACCOUNT_COUNT * CELL_COUNT) {
+      IntStream.range(0, CELL_COUNT).forEach(_ -> submitDeposit());
+      cluster.runUntil(() -> inFlightCount == 0, TIMEOUT);
+    }
   }
 
   private void submitDeposit() {

@@ -26,7 +26,8 @@ public final class ThreadScheduling {
   private static final long RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
 
-  private static final long SHORT_TIME_SLICE_NS = 200_000;
+  /** Below the default of 1.4 to 3 ms, but longer than a duty cycle, which it would interrupt. */
+  private static final long SHORT_TIME_SLICE_NS = 1_200_000;
 
   private static final int CORE_MASK_LENGTH = 1024;
 

@@ -22,6 +22,12 @@ final class RelayElection {
 
   private static final long MAX_TIMEOUT_NS = 200_000_000;
 
+  /**
+   * Covers an ordinary collector pause of the copy's writer. A substitute would cause a gap in
+   * every stream, and run cold code. A crash needs no timeout.
+   */
+  private static final long MIN_WRITER_TIMEOUT_NS = 20_000_000;
+
   /** A standby can relieve a writer that pauses for longer only if frames reach it. */
   private static final long MAX_JUMP_NS = 20_000_000;
 
@@ -138,7 +144,8 @@ final class RelayElection {
     timeout.observeGap(nowNs - lastHeartbeatNs);
     lastHeartbeatNs = nowNs;
     int bestStatus = isRequired ? status | UNPAUSED | UNSATURATED : status;
-    rings.writeHeartbeat(nowNs + timeout.getTimeoutNs(), bestStatus);
+    long timeoutNs = Math.max(timeout.getTimeoutNs(), isRequired ? MIN_WRITER_TIMEOUT_NS : 0);
+    rings.writeHeartbeat(nowNs + timeoutNs, bestStatus);
     boolean wasRelay = isRelay();
     Sibling relay;
     do {

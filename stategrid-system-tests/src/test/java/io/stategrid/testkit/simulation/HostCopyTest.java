@@ -256,6 +256,19 @@ class HostCopyTest {
   }
 
   @Test
+  void ordinaryCollectorPauseOfTheWriterMovesNeitherTheCopyNorTheRelay() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess writer = getWriter();
+    long takeoverCount = sumStatistic("transport_relay_takeovers");
+
+    writer.pause(15 * MILLISECOND_NS);
+
+    assertTrue(measureOutageMs(getReader(), 400) <= 15);
+    assertEquals(writer, getWriter());
+    assertEquals(takeoverCount, sumStatistic("transport_relay_takeovers"));
+  }
+
+  @Test
   void pausesThatHaveStoppedCauseNoLaterImport() {
     startClients(3, config -> config.setStandbyCopy(true).setTickInterval(Duration.ofMillis(5)));
     List<SimulatedProcess> writers = listWriters(host);

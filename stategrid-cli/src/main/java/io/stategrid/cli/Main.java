@@ -1,4 +1,7 @@
 package io.stategrid.cli;
+import io.stategrid.cli.operator.AuditCommand;
+import io.stategrid.cli.operator.ExplainCommand;
+
 
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.AllowancesCommand;
@@ -48,6 +51,7 @@ import picocli.CommandLine.Option;
       OrdersCommand.class,
       CloseOrderCommand.class,
       AllowancesCommand.class,
+ ExplainCommand.class, AuditCommand.class,
       CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,

@@ -1,4 +1,7 @@
 package io.stategrid.risk;
+import java.util.concurrent.TimeUnit;
+
+import io.stategrid.Limits;
 
 import io.stategrid.risk.Allowance.State;
 import io.stategrid.risk.AllowanceProcessors.Reply;
@@ -17,12 +20,20 @@ final class AllowanceBalance {
   private static final int PRICE = 2;
   private static final int AMOUNT = 3;
   private static final int BOOK_SEQUENCE = 4;
-  private static final int ORDER_LENGTH = 5;
+  private static final int TIME_NS = 5;
+  private static final int MARK_PRICE = 6;
+  private static final int EXPOSURE = 7;
+  private static final int WORST_NET_AMOUNT = 8;
+  private static final int NET_LIMIT = 9;
+  private static final int ORDER_LENGTH = 10;
+
+  /** Leaves room for the other components of a {@link Report}. */
+  private static final int MAX_RECORDS_LENGTH = Limits.MAX_VALUE_LENGTH - 512;
 
   final long holderId;
   private final String holder;
 
-  /** The numbers of one order are adjacent, so that a charge misses the cache once. */
+  /** The numbers of one order are adjacent, so that a charge touches two cache lines. */
   private final long[] orders = new long[MAX_UNRECORDED_COUNT * ORDER_LENGTH];
 
   private final String[] orderIds = new String[MAX_UNRECORDED_COUNT];
@@ -63,6 +74,16 @@ final class AllowanceBalance {
     orders[offset + BOOK_SEQUENCE] = bookSequence;
     orderIds[index] = orderId;
     return true;
+  }
+
+  /** Keeps what the check of the last charged order has read, for its {@link Decision}. */
+  void describeLastCheck(long timeNs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
+    int offset = (int) ((acceptedCount - 1) % MAX_UNRECORDED_COUNT) * ORDER_LENGTH;
+    orders[offset + TIME_NS] = timeNs;
+    orders[offset + MARK_PRICE] = markPrice;
+    orders[offset + EXPOSURE] = exposure;
+    orders[offset + WORST_NET_AMOUNT] = worstNetAmount;
+    orders[offset + NET_LIMIT] = netLimit;
   }
 
   /** Returns the value of the orders since the last call, including those that did not fit. */
@@ -108,11 +129,15 @@ final class AllowanceBalance {
         || state == State.REVOKED;
   }
 
-  Report createReport(long requestedAmount) {
+  Report createReport(long requestedAmount, long nowNs) {
     List<OrderRecord> records = new ArrayList<>();
-    long endCount = Math.min(acceptedCount, recordedCount + OrderRecord.MAX_BATCH_SIZE);
-    for (long count = recordedCount; count < endCount; count++) {
-      int index = (int) (count % MAX_UNRECORDED_COUNT);
+    long endCount = recordedCount;
+    for (int length = 0; endCount < acceptedCount; endCount++) {
+      int index = (int) (endCount % MAX_UNRECORDED_COUNT);
+      length += OrderRecord.FIXED_LENGTH + orderIds[index].length();
+      if (length > MAX_RECORDS_LENGTH) {
+        break;
+      }
       int offset = index * ORDER_LENGTH;
       OrderArguments order =
           new OrderArguments(
@@ -120,7 +145,9 @@ final class AllowanceBalance {
               orders[offset + QUANTITY],
               orders[offset + PRICE],
               orderIds[index]);
-      records.add(new OrderRecord(order, orders[offset + AMOUNT], orders[offset + BOOK_SEQUENCE]));
+      records.add(new OrderRecord(order, orders[offset + AMOUNT], orders[offset + BOOK_SEQUENCE],
+  new DecisionRows.Observation(orders[offset + MARK_PRICE], orders[offset + EXPOSURE], orders[offset + WORST_NET_AMOUNT], orders[offset + NET_LIMIT]),
+  Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - orders[offset + TIME_NS]))));
     }
     // A total that would overflow stays as it is, and orders fall back to the owner.
     boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;

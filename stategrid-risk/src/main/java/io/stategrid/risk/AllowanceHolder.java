@@ -150,7 +150,7 @@ final class AllowanceHolder {
       if (!isDue || nowNs - nextReportNs < 0) {
         return true;
       }
-      report = balance.createReport(requestedAmount);
+      report = balance.createReport(requestedAmount, nowNs);
     }
     pending =
         new PendingReport(

@@ -1,4 +1,8 @@
 package io.stategrid.risk;
+import java.util.HashSet;
+import java.util.Set;
+
+import io.stategrid.Limits;
 
 import static io.stategrid.risk.Allowance.CONSUMED;
 import static io.stategrid.risk.Allowance.GRANTED;
@@ -61,6 +65,8 @@ final class AllowanceProcessors {
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Command(Action action, long holderId, byte[] records) {}
 
+  private static final int MAX_RECORDS_WRITE_LENGTH = Limits.MAX_UPDATE_LENGTH - 2048;
+
   static final long MAX_VALIDITY_MS = 5000;
 
   static final Processor<Report, Reply> REPORT =
@@ -119,15 +125,8 @@ final class AllowanceProcessors {
     if (row.getEnum(STATE) == State.LOST) {
       return;
     }
-    long number = report.recordedCount();
-    for (OrderRecord record : OrderRecord.decodeRecords(report.records())) {
-      if (++number > row.getLong(RECORDED_COUNT)) {
-        record.storeAcceptedOrder(context, "#" + report.holderId() + "/" + number);
-        row.setLong(RECORDED_COUNT, number);
-        OpenAmounts.addValue(row, CONSUMED, record.chargedAmount());
-      }
-    }
-    if (report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
+    boolean isComplete = storeRecords(context, row, report);
+    if (isComplete && report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
         && row.getEnum(STATE) == State.ACTIVE) {
       row.setLong(Allowance.POSITION_LIMIT_EPOCH, report.positionLimitEpoch());
     }
@@ -135,12 +134,31 @@ final class AllowanceProcessors {
       row.setLong(RETURNED, report.returnedTotal());
     }
     long requestedAmount = report.requestedTotal() - row.getLong(GRANTED);
-    if (report.last()) {
+    if (report.last() && isComplete) {
       endAllowance(context, row);
     } else if (requestedAmount > 0 && row.getEnum(STATE) == State.ACTIVE) {
       // This update's charges still count twice, which errs on the safe side.
       OpenAmounts.addValue(row, GRANTED, Math.min(requestedAmount, getGrantableAmount(context)));
     }
+  }
+
+  /** Returns false if the records do not fit one update. The next report repeats the rest. */
+  private static boolean storeRecords(ProcessorContext context, Row<Allowance> row, Report report) {
+    long number = report.recordedCount();
+    int length = 0;
+    Set<Long> instruments = new HashSet<>();
+    for (OrderRecord record : OrderRecord.decodeRecords(report.records())) {
+      if (++number > row.getLong(RECORDED_COUNT)) {
+        length += record.estimateWriteLength(context, report.holder(), instruments);
+        if (length > MAX_RECORDS_WRITE_LENGTH) {
+          return false;
+        }
+        record.storeAcceptedOrder(context, report.holder(), report.holderId(), number);
+        row.setLong(RECORDED_COUNT, number);
+        OpenAmounts.addValue(row, CONSUMED, record.chargedAmount());
+      }
+    }
+    return true;
   }
 
   private static long getGrantableAmount(ProcessorContext context) {

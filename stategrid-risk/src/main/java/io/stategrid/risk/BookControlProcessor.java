@@ -31,9 +31,9 @@ final class BookControlProcessor {
       long maxOrderAmount,
       long collarBasisPoints,
       Verification verification,
-      byte[] positionLimits) {
+      byte[] positionLimits, String caller) {
     Arguments(Verification verification) {
-      this(UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0]);
+      this(UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0], "");
     }
   }
 
@@ -52,10 +52,23 @@ final class BookControlProcessor {
     RiskStatus status = changeLimits(context, arguments.get());
     if (status == RiskStatus.APPLIED) {
       BookRows.incrementSequence(context);
+ recordChange(context, arguments.get());
     } else {
       context.reject();
     }
     result.set(new ChangeResult(status));
+  }
+
+  /** The hierarchy records that a book is listed. */
+  private static void recordChange(ProcessorContext context, Arguments change) {
+    String detail =
+        DecisionRows.formatLimits(change.netLimit(), change.grossLimit())
+            + DecisionRows.formatLimit("max_order", change.maxOrderAmount(), RiskModel.DECIMAL_PLACES)
+            + DecisionRows.formatLimit("collar_basis_points", change.collarBasisPoints(), 0)
+            + (change.verification() == Verification.NOT_REQUIRED ? "detached" : "");
+    if (!detail.isEmpty() || change.positionLimits().length > 0) {
+      DecisionRows.addChange(context, Decision.Kind.LIMIT_CHANGE, RiskScope.ofBook(context.getRoutingKey()), change.caller(), "", detail, change.positionLimits());
+    }
   }
 
   private static RiskStatus changeLimits(ProcessorContext context, Arguments change) {

@@ -1,4 +1,5 @@
 package io.stategrid.risk;
+import java.util.function.BiPredicate;
 
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
@@ -12,9 +13,23 @@ final class CheckedOrders {
    *
    * @param token identifies the call, so that it releases only a reservation that is its own
    */
-  record Request(long instrument, long quantity, long price, String orderId, long token) {
-    Request(OrderArguments order, long token) {
-      this(order.instrument(), order.quantity(), order.price(), order.orderId(), token);
+  record Request(long instrument, long quantity, long price, String orderId, long token, String caller) {
+    Request(OrderArguments order, long token, String caller) {
+      this(order.instrument(), order.quantity(), order.price(), order.orderId(), token, caller);
+    }
+
+    OrderArguments getOrder() {
+      return new OrderArguments(instrument, quantity, price, orderId);
+    }
+  }
+
+  /** A {@link Request} and the {@link OrderDecision} that refuses it. */
+  record Refusal(
+      long instrument, long quantity, long price, String orderId, long token, String caller,
+      RiskStatus status, RiskScope.Kind scopeKind, long scopeId, String detail) {
+    Refusal(Request request, OrderDecision decision) {
+      this(request.instrument(), request.quantity(), request.price(), request.orderId(), request.token(), request.caller(),
+          decision.status(), decision.scope().kind(), decision.scope().id(), decision.detail());
     }
   }
 
@@ -34,60 +49,76 @@ final class CheckedOrders {
           OrderCheck.class,
           CheckedOrders::checkAgain);
 
-  static final Processor<Request, ChangeResult> RELEASE =
-      Processor.of(
-          "risk.release_checked_order",
-          1,
-          Request.class,
-          ChangeResult.class,
-          CheckedOrders::releaseOrder);
-
   static final Processor<Request, OrderCheck> REPLACE =
-      Processor.of(
-          "risk.reserve_replacement",
-          1,
-          Request.class,
-          OrderCheck.class,
-          CheckedOrders::reserveReplacement);
-  static final Processor<Request, ChangeResult> RELEASE_REPLACEMENT =
-      Processor.of(
-          "risk.release_replacement",
-          1,
-          Request.class,
-          ChangeResult.class,
-          CheckedOrders::releaseReplacement);
+      Processor.of("risk.reserve_replacement", 1, Request.class, OrderCheck.class, CheckedOrders::reserveReplacement);
+  static final Processor<Refusal, ChangeResult> RELEASE =
+      declareRefusal("risk.release_checked_order", CheckedOrders::releaseOrder);
+  static final Processor<Refusal, ChangeResult> RELEASE_REPLACEMENT =
+      declareRefusal("risk.release_replacement", OrderReplacements::releaseReplacement);
+
+  /** For an order that was never reserved, or that its caller closes. */
+  static final Processor<Refusal, ChangeResult> RECORD_REFUSAL =
+      declareRefusal("risk.record_refusal", (_, _) -> true);
 
   private CheckedOrders() {}
 
-  private static void reserveReplacement(
-      ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
-    finishUpdate(context, OrderReplacements.addReplacement(context, arguments.get()), result);
+  /** Records the refusal if {@code release} returns true, which a repeated release does not. */
+  private static Processor<Refusal, ChangeResult> declareRefusal(
+      String name, BiPredicate<ProcessorContext, Refusal> release) {
+    return Processor.of(
+        name, 1, Refusal.class, ChangeResult.class,
+        (context, arguments, result) -> {
+          Refusal refusal = arguments.get();
+          if (release.test(context, refusal) && BookRows.getLimitRow(context).exists()) {
+            DecisionRows.addOrder(
+                context,
+                Decision.Kind.REFUSAL,
+                refusal.caller(),
+                new OrderArguments(refusal.instrument(), refusal.quantity(), refusal.price(), refusal.orderId()),
+                new OrderDecision(refusal.status(), new RiskScope(refusal.scopeKind(), refusal.scopeId()), refusal.detail()),
+                DecisionRows.observeBook(context, refusal.instrument(), refusal.quantity()),
+                0);
+          }
+          result.set(new ChangeResult(RiskStatus.APPLIED));
+        });
   }
 
-  private static void releaseReplacement(
-      ProcessorContext context, Value<Request> arguments, Value<ChangeResult> result) {
-    OrderReplacements.releaseReplacement(context, arguments.get());
-    result.set(new ChangeResult(RiskStatus.APPLIED));
-  }
-
-  private static void reserveOrder(
-      ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
+  /** A refusal undoes its reservation, because a rejection would discard its record too. */
+  private static void reserveOrder(ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
     Request request = arguments.get();
-    finishUpdate(
-        context,
-        OrderProcessors.addOrder(
-            context,
-            request.orderId(),
-            request.instrument(),
-            request.quantity(),
-            request.price(),
-            request.token()),
-        result);
+    String orderId = request.orderId();
+    boolean isNew = !OrderRows.getState(context, orderId).exists();
+    boolean hadOrders = BookRows.getLimitRow(context).getBoolean(BookLimit.HAS_ORDERS);
+    OrderCheck check =
+        OrderProcessors.addOrder(context, orderId, request.instrument(), request.quantity(), request.price(), request.token());
+    recordCheck(context, Decision.Kind.ORDER, request, check, result);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    if (check.status() != RiskStatus.APPLIED && isNew && order.exists()) {
+      order.setLong(OrderState.LEAVES, 0);
+      OrderRows.saveState(context, orderId, order);
+      OrderRows.getState(context, orderId).delete();
+      BookRows.getLimitRow(context).setBoolean(BookLimit.HAS_ORDERS, hadOrders);
+    }
+  }
+
+  private static void reserveReplacement(ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
+    Request request = arguments.get();
+    OrderCheck check = OrderReplacements.addReplacement(context, request);
+    recordCheck(context, Decision.Kind.REPLACEMENT, request, check, result);
+    if (check.status() != RiskStatus.APPLIED && check.status() != RiskStatus.REPLACEMENT_PENDING) {
+      OrderReplacements.removeReplacement(context, request.orderId(), request.token());
+    }
   }
 
   private static void checkAgain(
       ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
-    finishUpdate(context, checkReservation(context, arguments.get()), result);
+    Request request = arguments.get();
+    OrderCheck check = checkReservation(context, request);
+    if (check.status() == RiskStatus.APPLIED) {
+      // The first caller may still fail, and must not release what this one accepts.
+      OrderRows.getState(context, request.orderId()).setLong(OrderState.RESERVATION_TOKEN, request.token());
+    }
+    recordCheck(context, Decision.Kind.ORDER, request, check, result);
   }
 
   private static OrderCheck checkReservation(ProcessorContext context, Request request) {
@@ -103,34 +134,33 @@ final class CheckedOrders {
         || order.getLong(OrderState.PRICE) < Math.absExact(request.price())) {
       return OrderCheck.createRefusal(RiskStatus.DUPLICATE);
     }
-    // The first caller may still fail, and must not release what this one accepts.
-    order.setLong(OrderState.RESERVATION_TOKEN, request.token());
     OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
     return refusal != null ? refusal : OrderLimits.checkTotals(context, instrument, side);
   }
 
-  private static void releaseOrder(
-      ProcessorContext context, Value<Request> arguments, Value<ChangeResult> result) {
-    Request request = arguments.get();
+  private static boolean releaseOrder(ProcessorContext context, Refusal request) {
     Row<OrderState> order = OrderRows.getState(context, request.orderId());
     if (!order.exists()) {
       order.clear(); // Refuses the reservation if it is still in transit.
-    } else if (order.getLong(OrderState.RESERVATION_TOKEN) == request.token()
-        && !order.getBoolean(OrderState.ACKNOWLEDGED)) {
-      order.setLong(OrderState.LEAVES, 0);
-      OrderRows.saveState(context, request.orderId(), order);
-      BookRows.incrementSequence(context);
+      return true;
     }
-    result.set(new ChangeResult(RiskStatus.APPLIED));
+    if (order.getLong(OrderState.RESERVATION_TOKEN) != request.token()
+        || order.getBoolean(OrderState.ACKNOWLEDGED)
+        || order.getLong(OrderState.LEAVES) == 0) {
+      return false;
+    }
+    order.setLong(OrderState.LEAVES, 0);
+    OrderRows.saveState(context, request.orderId(), order);
+    BookRows.incrementSequence(context);
+    return true;
   }
 
-  private static void finishUpdate(
-      ProcessorContext context, OrderCheck check, Value<OrderCheck> result) {
+  private static void recordCheck(
+      ProcessorContext context, Decision.Kind kind, Request request, OrderCheck check, Value<OrderCheck> result) {
     if (check.status() == RiskStatus.APPLIED) {
       BookRows.incrementSequence(context);
-    } else {
-      context.reject();
     }
+    OrderProcessors.recordCheck(context, kind, request.caller(), request.getOrder(), check);
     result.set(check);
   }
 }

@@ -16,7 +16,7 @@ final class HaltProcessor {
     REFRESH
   }
 
-  record Arguments(Action action, RiskScope.Kind kind, long id, String reason) {}
+  record Arguments(Action action, RiskScope.Kind kind, long id, String reason, String caller) {}
 
   static final Processor<Arguments, ChangeResult> CHANGE_HALT =
       Processor.of(
@@ -31,8 +31,11 @@ final class HaltProcessor {
   static void setBookHalted(ProcessorContext context, boolean isHalted) {
     RiskScope book = RiskScope.ofBook(context.getRoutingKey());
     if (getHaltRow(context, book).exists()) {
-      changeHalts(context, book, isHalted ? Action.HALT : Action.RESUME, Halt.UNSPECIFIED_REASON);
+      changeHalts(context, book, isHalted ? Action.HALT : Action.RESUME, Halt.UNSPECIFIED_REASON, "");
     } else {
+      if (BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) != isHalted) {
+        DecisionRows.addBookChange(context, isHalted ? Decision.Kind.HALT : Decision.Kind.RESUMPTION, Halt.UNSPECIFIED_REASON, "");
+      }
       BookRows.getLimitRow(context).setBoolean(BookLimit.HALTED, isHalted);
     }
   }
@@ -49,7 +52,7 @@ final class HaltProcessor {
     Row<HierarchyRows.Head> head = context.getRow(HierarchyRows.HEAD_TABLE, HierarchyRows.HEAD_KEY);
     if (head.exists() && head.getLong(HierarchyRows.LOSS_EPOCH) != context.getLossEpoch()) {
       head.setLong(HierarchyRows.LOSS_EPOCH, context.getLossEpoch());
-      changeHalts(context, RiskScope.FIRM, Action.HALT, Halt.LOSS_REASON);
+      changeHalts(context, RiskScope.FIRM, Action.HALT, Halt.LOSS_REASON, "");
     }
   }
 
@@ -63,7 +66,7 @@ final class HaltProcessor {
     }
     RiskStatus status = checkExistence(context, scope);
     if (status == RiskStatus.APPLIED && arguments.action() != Action.REFRESH) {
-      status = changeHalts(context, scope, arguments.action(), arguments.reason());
+      status = changeHalts(context, scope, arguments.action(), arguments.reason(), arguments.caller());
     }
     if (status == RiskStatus.APPLIED && isBook) {
       BookRows.incrementSequence(context);
@@ -85,7 +88,7 @@ final class HaltProcessor {
 
   /** Returns {@code DUPLICATE} if the halt is already set, or already cleared. */
   private static RiskStatus changeHalts(
-      ProcessorContext context, RiskScope scope, Action action, String reason) {
+      ProcessorContext context, RiskScope scope, Action action, String reason, String caller) {
     boolean isBook = scope.kind() == RiskScope.Kind.BOOK;
     Row<HaltSet> row = getHaltRow(context, scope);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
@@ -109,6 +112,8 @@ final class HaltProcessor {
       halts.add(halt);
     }
     HaltSet.storeHalts(row, halts);
+    Decision.Kind haltKind = halt.reduceOnly() ? Decision.Kind.REDUCE_ONLY_HALT : Decision.Kind.HALT;
+    DecisionRows.addChange(context, action == Action.RESUME ? Decision.Kind.RESUMPTION : haltKind, scope, caller, reason, "", new byte[0]);
     if (isBook) {
       limit.setBoolean(BookLimit.HALTED, row.getBoolean(HaltSet.HALTED));
       Row<BookControls> controls = BookControls.getRow(context);

@@ -49,7 +49,7 @@ final class HierarchyRows {
       long netLimit,
       long grossLimit,
       byte[] addedBooks,
-      byte[] removedBooks) {}
+      byte[] removedBooks, String caller) {}
 
   /** The added and removed books that fit one update. */
   static final int MAX_CHANGED_BOOK_COUNT = 500;
@@ -122,6 +122,21 @@ final class HierarchyRows {
         new Head(
             head.getLong(VERSION), entryCount, context.getLossEpoch(), head.getLong(HALT_VERSION)));
     advanceVersion(context, head, VERSION);
+    recordChange(context, change);
     return RiskStatus.APPLIED;
+  }
+
+  private static void recordChange(ProcessorContext context, Change change) {
+    RiskScope scope = new RiskScope(change.kind(), change.id());
+    String limits = DecisionRows.formatLimits(change.netLimit(), change.grossLimit());
+    if (!limits.isEmpty()) {
+      DecisionRows.addChange(context, Decision.Kind.LIMIT_CHANGE, scope, change.caller(), "", limits, new byte[0]);
+    }
+    if (change.addedBooks().length > 0) {
+      DecisionRows.addChange(context, Decision.Kind.BOOKS_ADDED, scope, change.caller(), "", "", change.addedBooks());
+    }
+    if (change.removedBooks().length > 0) {
+      DecisionRows.addChange(context, Decision.Kind.BOOKS_REMOVED, scope, change.caller(), "", "", change.removedBooks());
+    }
   }
 }

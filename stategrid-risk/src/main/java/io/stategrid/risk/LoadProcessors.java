@@ -217,6 +217,10 @@ final class LoadProcessors {
     BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
     BookUpgrade.initializeLimit(context, limit);
     LossConfirmation.confirmLoss(context);
+    LimitProcessors.recordLimit(context, limit);
+    if (limit.getBoolean(BookLimit.HALTED)) {
+      DecisionRows.addBookChange(context, Decision.Kind.HALT, Halt.UNSPECIFIED_REASON, "");
+    }
     if (!exposure.exists()) {
       BookRows.writeExposure(exposure, 0, 0);
     }

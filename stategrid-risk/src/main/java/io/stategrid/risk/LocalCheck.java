@@ -118,15 +118,17 @@ final class LocalCheck {
       return RiskStatus.OWNER_REQUIRED;
     }
     hasChanged = true;
-    return balance.tryCharge(
-            instrument,
-            quantity,
-            valuedPrice,
-            orderId,
-            amount,
-            rows.totals.limit.getLong(BookLimit.SEQUENCE))
-        ? RiskStatus.APPLIED
-        : RiskStatus.NO_ALLOWANCE;
+    BookTotalRows totals = rows.totals;
+    if (!balance.tryCharge(instrument, quantity, price, orderId, amount, totals.limit.getLong(BookLimit.SEQUENCE))) {
+      return RiskStatus.NO_ALLOWANCE;
+    }
+    balance.describeLastCheck(
+        nowNs,
+        markPrice,
+        totals.exposure.getLong(BookExposure.EXPOSURE),
+        WorstCases.computeNetAmount(totals.exposure, totals.limit, totals.controls, WorstCases.getDirection(quantity, markPrice)),
+        totals.limit.getLong(BookLimit.LIMIT));
+    return RiskStatus.APPLIED;
   }
 
   /** Returns whether a halt of the book or of a parent admits only closing orders. */

@@ -1,4 +1,5 @@
 package io.stategrid.risk;
+import io.stategrid.risk.CheckedOrders.Refusal;
 
 import static java.util.stream.Collectors.joining;
 
@@ -52,6 +53,7 @@ public final class OrderChecker {
   private final AllowanceAgent allowances;
   private final CompletableFuture<TerminationCause> termination;
   private final AtomicLong lastToken;
+  private final String caller;
 
   /** Creates a checker on a member that has registered the {@link RiskModel} or {@link #TABLES}. */
   public OrderChecker(Grid grid) {
@@ -62,6 +64,7 @@ public final class OrderChecker {
     lastToken = new AtomicLong(tokenSeed >>> 2);
     this.grid = grid;
     this.timer = timer;
+ caller = DecisionRows.formatCaller(grid);
     verifier = new ParentVerifier(grid, timer);
     termination = grid.getTermination();
     allowances = new AllowanceAgent(grid, timer, verifier, termination::isDone);
@@ -212,7 +215,7 @@ public final class OrderChecker {
     if (isAcceptedLocally(book, order)) {
       return new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(book), "");
     }
-    Request request = new Request(order, lastToken.incrementAndGet());
+    Request request = new Request(order, lastToken.incrementAndGet(), caller);
     return reserveAtOwner(book, request, CheckedOrders.RESERVE, CheckedOrders.RELEASE);
   }
 
@@ -229,33 +232,33 @@ public final class OrderChecker {
   public OrderDecision reserveReplacement(long book, OrderArguments order, String replacementId) {
     order.checkScale();
     awaitRecords(book);
-    Request request = new Request(order, OrderReport.computeDigest(replacementId));
+    Request request = new Request(order, OrderReport.computeDigest(replacementId), caller);
     return reserveAtOwner(book, request, CheckedOrders.REPLACE, CheckedOrders.RELEASE_REPLACEMENT);
   }
 
   /** Releases a replacement that was not sent, or that the venue has rejected. Safe to repeat. */
   public void releaseReplacement(long book, String orderId, String replacementId) {
-    Request request = new Request(0, 0, 0, orderId, OrderReport.computeDigest(replacementId));
-    var _ =
-        GridCalls.callProcessor(
-            grid, CheckedOrders.RELEASE_REPLACEMENT, RiskScope.ofBook(book), request);
+RiskScope scope = RiskScope.ofBook(book);
+    Refusal refusal = new Refusal(new Request(0, 0, 0, orderId, OrderReport.computeDigest(replacementId), caller),
+        new OrderDecision(RiskStatus.WITHDRAWN, scope, "replacementId=" + replacementId));
+    var _ = GridCalls.callProcessor(grid, CheckedOrders.RELEASE_REPLACEMENT, scope, refusal);
   }
 
   private OrderDecision reserveAtOwner(
       long book,
       Request request,
       Processor<Request, OrderCheck> reservation,
-      Processor<Request, ChangeResult> release) {
+      Processor<Refusal, ChangeResult> release) {
     RiskScope scope = RiskScope.ofBook(book);
     OrderDecision halt = findEarlyHalt(book);
     if (halt != null) {
-      return halt;
+      return recordRefusal(book, request, halt);
     }
     OrderCheck check;
     try {
       check = GridCalls.callProcessor(grid, reservation, scope, request);
     } catch (GridException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, request, release));
+      timer.scheduleTask(0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
       throw exception;
     }
     if (check.status() != RiskStatus.APPLIED) {
@@ -265,11 +268,11 @@ public final class OrderChecker {
     try {
       decision = verifyReservation(scope, check);
     } catch (RuntimeException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, request, release));
+      timer.scheduleTask(0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
       throw exception;
     }
     if (!decision.isAccepted()) {
-      releaseOrder(book, request, release);
+      releaseOrder(book, new Refusal(request, decision), release);
     }
     return decision;
   }
@@ -287,11 +290,23 @@ public final class OrderChecker {
     order.checkScale();
     RiskScope scope = RiskScope.ofBook(book);
     awaitRecords(book);
-    Request request = new Request(order, lastToken.incrementAndGet());
+    Request request = new Request(order, lastToken.incrementAndGet(), caller);
     OrderCheck check = GridCalls.callProcessor(grid, CheckedOrders.CHECK_AGAIN, scope, request);
     return check.status() == RiskStatus.APPLIED
-        ? verifyReservation(scope, check)
+        ? recordRefusal(book, request, verifyReservation(scope, check))
         : describeRefusal(scope, check);
+  }
+
+  /** Records a refusal that releases nothing, without waiting. Returns {@code decision}. */
+  private OrderDecision recordRefusal(long book, Request request, OrderDecision decision) {
+    if (!decision.isAccepted()) {
+      var _ = grid.updateAsync(CheckedOrders.RECORD_REFUSAL, book, new Refusal(request, decision));
+    }
+    return decision;
+  }
+
+  private static Refusal describeFailure(RiskScope book, Request request, RuntimeException cause) {
+    return new Refusal(request, new OrderDecision(RiskStatus.WITHDRAWN, book, String.valueOf(cause.getMessage())));
   }
 
   private boolean isAcceptedLocally(long book, OrderArguments order) {
@@ -409,7 +424,7 @@ public final class OrderChecker {
   }
 
   /** Makes one attempt, and repeats it in the background for as long as the member runs. */
-  private void releaseOrder(long book, Request request, Processor<Request, ChangeResult> release) {
+  private void releaseOrder(long book, Refusal request, Processor<Refusal, ChangeResult> release) {
     if (!termination.isDone() && grid.update(release, book, request).value() == null) {
       timer.scheduleTask(
           RELEASE_RETRY_INTERVAL.toNanos(), () -> releaseOrder(book, request, release));

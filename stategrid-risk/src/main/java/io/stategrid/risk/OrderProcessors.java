@@ -21,7 +21,21 @@ final class OrderProcessors {
             arguments.getLong(OrderArguments.QUANTITY),
             arguments.getLong(OrderArguments.PRICE),
             0);
+    if (check.status() == RiskStatus.APPLIED) {
+      recordCheck(context, Decision.Kind.ORDER, "", arguments.get(), check);
+    }
     BookRows.finishLimitUpdate(context, check.status(), BookRows.getLimitRow(context), result);
+  }
+
+  /** Records nothing in an unknown book, which no archiver would find. */
+  static void recordCheck(ProcessorContext context, Decision.Kind kind, String caller, OrderArguments order, OrderCheck check) {
+    if (BookRows.getLimitRow(context).exists()) {
+      RiskScope book = RiskScope.ofBook(context.getRoutingKey());
+      DecisionRows.addOrder(
+          context, kind, caller, order,
+          OrderDecision.fromValues(check.status(), book, check.value(), check.limit()),
+          DecisionRows.observeBook(context, order.instrument(), order.quantity()), 0);
+    }
   }
 
   static void checkOrder(
@@ -90,7 +104,7 @@ final class OrderProcessors {
   }
 
   /**
-   * Writes the reservation and then checks the totals, so the caller must reject a refusal.
+   * Writes the reservation and then checks the totals, so the caller must reject or undo a refusal.
    *
    * @param token the {@link OrderState#reservationToken}; 0 unless the caller verifies the parents
    */

@@ -1,4 +1,6 @@
 package io.stategrid.risk;
+import java.util.Set;
+
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,17 +15,25 @@ import java.util.List;
  *
  * @param chargedAmount what it took from the allowance
  * @param bookSequence the {@link BookLimit#sequence} that its check has read
+ * @param ageMs the time from its check to its report
  */
-record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence) {
-  /** With the longest ids, their rows fit {@code Limits.MAX_UPDATE_LENGTH}. */
+record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, DecisionRows.Observation seen, long ageMs) {
+  /** The encoded length without the id. */
+  static final int FIXED_LENGTH = 10 * Long.BYTES + Integer.BYTES;
+
+  /** With the longest ids, the rows of this many listed orders fit {@code Limits.MAX_UPDATE_LENGTH}. */
   static final int MAX_BATCH_SIZE = 24;
+
+  private static final int ORDER_ROWS_LENGTH = 760;
+  private static final int INSTRUMENT_ROWS_LENGTH = 400;
+  private static final int SHARED_LEVELS_LENGTH = 5 * PriceLevels.CHUNK_LENGTH;
 
   /** Leaves room for the suffix of a duplicate. */
   static final int MAX_ID_LENGTH = 200;
 
   /** Describes an order that a venue lists. */
   OrderRecord(OrderArguments order) {
-    this(order, 0, Long.MAX_VALUE);
+    this(order, 0, Long.MAX_VALUE, new DecisionRows.Observation(0, 0, 0, 0), 0);
   }
 
   /** Returns whether the state is of no reservation, and an allowance may cover its order. */
@@ -45,12 +55,15 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence) 
         records.stream().map(record -> record.order.orderId().getBytes(UTF_8)).toList();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            ids.stream().mapToInt(id -> 5 * Long.BYTES + Integer.BYTES + id.length).sum());
+            ids.stream().mapToInt(id -> FIXED_LENGTH + id.length).sum());
     for (int index = 0; index < records.size(); index++) {
       OrderArguments order = records.get(index).order;
       buffer.putLong(order.instrument()).putLong(order.quantity()).putLong(order.price());
       buffer.putInt(ids.get(index).length).put(ids.get(index));
-      buffer.putLong(records.get(index).chargedAmount).putLong(records.get(index).bookSequence);
+      OrderRecord record = records.get(index);
+      buffer.putLong(record.chargedAmount).putLong(record.bookSequence);
+      buffer.putLong(record.seen.markPrice()).putLong(record.seen.exposure());
+      buffer.putLong(record.seen.worstNetAmount()).putLong(record.seen.netLimit()).putLong(record.ageMs);
     }
     return buffer.array();
   }
@@ -66,25 +79,43 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence) 
       records.add(
           new OrderRecord(
               new OrderArguments(instrument, quantity, price, new String(id, UTF_8)),
-              buffer.getLong(),
-              buffer.getLong()));
+              buffer.getLong(), buffer.getLong(),
+  new DecisionRows.Observation(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()), buffer.getLong()));
     }
     return records;
   }
 
   /**
    * Reserves the order, less the fills that have overtaken this record. If its id is another
-   * order's, it is reserved under the id with {@code suffix}, because it may be working.
+   * order's, it is reserved under the id with a suffix, because it may be working.
    */
-  void storeAcceptedOrder(ProcessorContext context, String suffix) {
+  void storeAcceptedOrder(ProcessorContext context, String holder, long holderId, long number) {
+    OrderDecision decision = new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(context.getRoutingKey()), "");
+    DecisionRows.addOrder(context, Decision.Kind.LOCAL_ORDER, holder, order, decision, seen, ageMs);
     String orderId = order.orderId();
     Row<OrderState> state = OrderRows.getState(context, orderId);
     if (state.getBoolean(OrderState.RESERVED) || !isCompatible(state)) {
-      orderId += suffix;
+      orderId += "#" + holderId + "/" + number;
       state = OrderRows.getState(context, orderId);
     }
     storeOrder(
         context, orderId, state, Math.abs(order.quantity()) - state.getLong(OrderState.BOOKED));
+  }
+
+  /**
+   * Returns an upper bound of the length of the rows that {@link #storeAcceptedOrder} adds to an
+   * update. Orders in one instrument share their rows of price levels.
+   *
+   * @param instruments those of the update's earlier orders, to which this adds its own
+   */
+  int estimateWriteLength(ProcessorContext context, String holder, Set<Long> instruments) {
+    int levelsLength =
+        context.getRow(OrderTotals.TABLE, order.instrument()).getInt(OrderTotals.LEVEL_COUNT) * PriceLevels.LEVEL_LENGTH;
+    int sharedLength =
+        levelsLength > SHARED_LEVELS_LENGTH
+            ? PriceLevels.CHUNK_LENGTH + INSTRUMENT_ROWS_LENGTH
+            : instruments.add(order.instrument()) ? levelsLength + INSTRUMENT_ROWS_LENGTH : 0;
+    return ORDER_ROWS_LENGTH + 4 * order.orderId().length() + holder.length() + sharedLength;
   }
 
   /** Reserves an order that the venue lists with this remaining quantity, unless it is recorded. */
@@ -111,7 +142,7 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence) 
     if (state.getLong(OrderState.STATEMENT_ID) == 0
         && -state.getLong(OrderState.RESERVATION_TOKEN) <= bookSequence) {
       OrderRows.initializeState(
-          context, state, order.instrument(), order.quantity() > 0, order.price());
+          context, state, order.instrument(), order.quantity() > 0, OrderLimits.selectPrice(order.price(), seen.markPrice()));
       state.setLong(OrderState.LEAVES, Math.max(0, leavesQuantity));
     }
     state.setBoolean(OrderState.RESERVED, true);

@@ -15,7 +15,7 @@ import io.stategrid.risk.CheckedOrders.Request;
 final class OrderReplacements {
   private OrderReplacements() {}
 
-  /** Writes the replacement and then checks the totals, so the caller must reject a refusal. */
+  /** Writes the replacement and then checks the totals, so the caller must undo a refusal. */
   static OrderCheck addReplacement(ProcessorContext context, Request request) {
     Row<OrderState> order = OrderRows.getState(context, request.orderId());
     long instrument = request.instrument();
@@ -58,14 +58,23 @@ final class OrderReplacements {
         context.getLossEpoch());
   }
 
-  /** Has no effect unless the order awaits the replacement with the request's token. */
-  static void releaseReplacement(ProcessorContext context, Request request) {
-    Row<OrderState> order = OrderRows.getState(context, request.orderId());
-    if (order.getLong(REPLACEMENT_TOKEN) == request.token()) {
-      clearReplacement(order);
-      OrderRows.saveState(context, request.orderId(), order);
+  /** Returns whether the order has awaited the replacement with the refusal's token. */
+  static boolean releaseReplacement(ProcessorContext context, CheckedOrders.Refusal refusal) {
+    boolean isRemoved = removeReplacement(context, refusal.orderId(), refusal.token());
+    if (isRemoved) {
       BookRows.incrementSequence(context);
     }
+    return isRemoved;
+  }
+
+  static boolean removeReplacement(ProcessorContext context, String orderId, long token) {
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    if (order.getLong(REPLACEMENT_TOKEN) != token) {
+      return false;
+    }
+    clearReplacement(order);
+    OrderRows.saveState(context, orderId, order);
+    return true;
   }
 
   static boolean isConfirmation(Row<OrderState> order, OrderReport report) {

@@ -203,12 +203,12 @@ public final class RiskControls {
         grid,
         HaltProcessor.CHANGE_HALT,
         RiskScope.FIRM,
-        new HaltProcessor.Arguments(Action.REFRESH, RiskScope.Kind.FIRM, 0, ""));
+        new HaltProcessor.Arguments(Action.REFRESH, RiskScope.Kind.FIRM, 0, "", ""));
   }
 
   private boolean changeHalt(RiskScope scope, Action action, String reason) {
     HaltProcessor.Arguments arguments =
-        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), reason);
+        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), reason, DecisionRows.formatCaller(grid));
     RiskStatus status = callProcessor(grid, HaltProcessor.CHANGE_HALT, scope, arguments).status();
     checkStatus(scope, status);
     return status == RiskStatus.APPLIED;
@@ -267,7 +267,7 @@ public final class RiskControls {
             change.maxOrderAmount,
             change.collarBasisPoints,
             Verification.UNCHANGED,
-            LongLists.encodeList(pairs)));
+            LongLists.encodeList(pairs), DecisionRows.formatCaller(grid)));
   }
 
   private void changeParent(RiskScope parent, LimitChange change) {
@@ -294,7 +294,7 @@ public final class RiskControls {
             change.netLimit,
             change.grossLimit,
             LongLists.encodeList(change.addedBooks),
-            LongLists.encodeList(change.removedBooks));
+            LongLists.encodeList(change.removedBooks), DecisionRows.formatCaller(grid));
     checkStatus(
         parent, callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments).status());
   }

@@ -76,5 +76,7 @@ public enum RiskStatus {
   /** The book lacks the report with the previous {@link OrderReport#number}. Submit that first. */
   OUT_OF_ORDER,
   /** The venue has not answered the order's last replacement. */
-  REPLACEMENT_PENDING
+  REPLACEMENT_PENDING,
+  /** In a {@link Decision}: the check has failed, or the replacement was rejected or not sent. */
+  WITHDRAWN
 }

@@ -24,6 +24,11 @@ public record WorstCases(long longAmount, long shortAmount, long grossAmount) {
             limit.getLong(OpenAmounts.getOpenAmountField(direction))));
   }
 
+  /** Returns 1 if fills of an order of {@code quantity} raise the exposure, and otherwise -1. */
+  static int getDirection(long quantity, long markPrice) {
+    return (quantity > 0) == (markPrice >= 0) ? 1 : -1;
+  }
+
   static long computeGrossAmount(
       Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
     return Math.addExact(

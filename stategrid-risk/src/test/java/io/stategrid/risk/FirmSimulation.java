@@ -51,6 +51,8 @@ final class FirmSimulation implements AutoCloseable {
 
   static final Duration MAX_STALENESS = Duration.ofMillis(10);
 
+  static final int MIN_LOCAL_COUNT = 50;
+
   private static final RiskModel MODEL = new RiskModel();
   private static final int PROCESS_COUNT = 5;
   private static final int BOOK_COUNT = 4;
@@ -117,7 +119,10 @@ final class FirmSimulation implements AutoCloseable {
     awaitCaller(startCaller(operatorProcess, this::createFirm));
     cluster.getProcesses().forEach(this::startTrader);
     SimulatedCaller operator = startCaller(operatorProcess, this::runOperator);
-    for (int index = 0; index < faultCount; index++) {
+    // One large fill can leave the allowances so little headroom that they accept few orders.
+    for (int index = 0;
+        index < faultCount || (hasAllowances && localCount <= MIN_LOCAL_COUNT && index < 4 * faultCount);
+        index++) {
       injectFault(index, cluster.getProcesses().get(1 + random.nextInt(PROCESS_COUNT - 1)));
       cluster.runFor(Duration.ofMillis(200));
     }
@@ -210,7 +215,7 @@ final class FirmSimulation implements AutoCloseable {
     repeatUpdate(
         HaltProcessor.CHANGE_HALT,
         Firm.KEY,
-        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), "test"));
+        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), "test", ""));
   }
 
   private void startTrader(SimulatedProcess process) {

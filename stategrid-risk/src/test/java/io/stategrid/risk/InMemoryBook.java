@@ -1,4 +1,9 @@
 package io.stategrid.risk;
+import io.stategrid.GridConfig;
+import java.nio.file.Path;
+
+import java.util.stream.Stream;
+
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +74,13 @@ final class InMemoryBook implements ProcessorContext {
             Object record = getRecord((Table<?>) arguments[0], arguments[2]);
             return new ReadResult<>(
                 record == null ? ReadStatus.ABSENT : ReadStatus.PRESENT, record, 0);
+          }
+          if (method.getName().equals("getConfig")) {
+            return GridConfig.builder().setDataDirectory(Path.of("unused")).build();
+          }
+          if (method.getName().equals("read")) {
+            Stream.of((Row<?>[]) arguments[1]).forEach(this::fillRow);
+            return ReadStatus.PRESENT;
           }
           interceptor.run();
           Object value = update((Processor<Object, Object>) arguments[0], arguments[2]);
@@ -206,6 +218,13 @@ final class InMemoryBook implements ProcessorContext {
       return 0;
     }
     return row.get() instanceof PriceLevels.Chunk chunk ? 8 + chunk.levels().length : 300;
+  }
+
+  private <T> void fillRow(Row<T> row) {
+    T record = getRecord(row.getTable(), row.getLongKey());
+    if (record != null) {
+      row.set(record);
+    }
   }
 
   private void storeRecord(RowKey key, Object record) {

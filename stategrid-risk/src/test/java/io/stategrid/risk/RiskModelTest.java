@@ -177,13 +177,13 @@ class RiskModelTest {
     Duration week = Duration.ofDays(7);
     assertEquals(
         List.of(
-            retention, retention, retention, retention, week, week, week, week, week, week, week),
+            retention, retention, retention, retention, week, week, week, week, week, week, week, week),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(41, config.getProcessors().size());
+    assertEquals(43, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

@@ -1,4 +1,6 @@
 package io.stategrid.risk;
+import java.util.stream.LongStream;
+
 
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.HALTED;
@@ -69,7 +71,7 @@ class TryReserveTest extends FirmFixture {
     grid.update(
             AllowanceProcessors.REPORT,
             2,
-            new AllowanceBalance(1, "silent").createReport(40 * UNIT))
+            new AllowanceBalance(1, "silent").createReport(40 * UNIT, 0))
         .getValueOrThrow();
     controls.haltScope(DESK, "test", true);
     assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(2, -101).status());
@@ -78,6 +80,21 @@ class TryReserveTest extends FirmFixture {
     allowances.revokeAllowance(2, 1);
     allowances.releaseAllowance(2, 1, List.of());
     assertEquals(APPLIED, reserveOrder(2, -100).status());
+  }
+
+  @Test
+  void recordsBurstWithLongestIdsInManyInstruments() throws InterruptedException {
+    LongStream.range(100, 160).forEach(id -> grid.updateAsync(RiskModel.MARK, 1, new MarkArguments(id, 1, 1)).join());
+    for (int index = 0; index < 1000; ) {
+      String orderId = "%200d".formatted(index);
+      if (checker.tryReserve(1, 100 + index % 60, 1, 1 + index / 60, orderId) == APPLIED) {
+        index++;
+      } else {
+        Thread.sleep(1);
+      }
+    }
+    checker.awaitRecords(1);
+    assertEquals(1001, new AllowanceControls(grid).listAllowances(1).get(allowanceId).recordedOrderCount());
   }
 
   @Test

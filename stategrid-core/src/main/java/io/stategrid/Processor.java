@@ -16,6 +16,7 @@ public final class Processor<A, R> {
   private final EntryProcessor<A, R> function;
   private final boolean isLowPriority;
   private final boolean reusesHandles;
+  private final boolean ignoresMemoryLimit;
 
   private Processor(
       String name,
@@ -24,7 +25,9 @@ public final class Processor<A, R> {
       Schema<R> resultSchema,
       EntryProcessor<A, R> function,
       boolean isLowPriority,
-      boolean reusesHandles) {
+      boolean reusesHandles,
+      boolean ignoresMemoryLimit) {
+    this.ignoresMemoryLimit = ignoresMemoryLimit;
     this.id = Identifiers.computeProcessorId(name, version);
     this.name = name;
     this.version = version;
@@ -48,7 +51,14 @@ public final class Processor<A, R> {
       Class<R> resultType,
       EntryProcessor<A, R> function) {
     return new Processor<>(
-        name, version, Schema.of(argumentType), Schema.of(resultType), function, false, false);
+        name,
+        version,
+        Schema.of(argumentType),
+        Schema.of(resultType),
+        function,
+        false,
+        false,
+        false);
   }
 
   /**
@@ -58,7 +68,14 @@ public final class Processor<A, R> {
    */
   public Processor<A, R> withLowPriority() {
     return new Processor<>(
-        name, version, argumentSchema, resultSchema, function, true, reusesHandles);
+        name,
+        version,
+        argumentSchema,
+        resultSchema,
+        function,
+        true,
+        reusesHandles,
+        ignoresMemoryLimit);
   }
 
   public boolean isLowPriority() {
@@ -76,11 +93,31 @@ public final class Processor<A, R> {
    */
   public Processor<A, R> withReusedHandles() {
     return new Processor<>(
-        name, version, argumentSchema, resultSchema, function, isLowPriority, true);
+        name,
+        version,
+        argumentSchema,
+        resultSchema,
+        function,
+        isLowPriority,
+        true,
+        ignoresMemoryLimit);
   }
 
   public boolean reusesHandles() {
     return reusesHandles;
+  }
+
+  /**
+   * Returns this processor for rare, small updates that must also apply when a member's row memory
+   * is full, such as an operator's emergency stop.
+   */
+  public Processor<A, R> withoutMemoryLimit() {
+    return new Processor<>(
+        name, version, argumentSchema, resultSchema, function, isLowPriority, reusesHandles, true);
+  }
+
+  public boolean ignoresMemoryLimit() {
+    return ignoresMemoryLimit;
   }
 
   /** Returns a hash of the name and the version, at least 16. */

@@ -1,14 +1,13 @@
 package io.stategrid.cli;
-import io.stategrid.cli.operator.AuditCommand;
-import io.stategrid.cli.operator.ExplainCommand;
-
 
 import io.stategrid.cli.operator.AcceptLossCommand;
 import io.stategrid.cli.operator.AllowancesCommand;
+import io.stategrid.cli.operator.AuditCommand;
 import io.stategrid.cli.operator.BackupCommand;
 import io.stategrid.cli.operator.CallCommand;
 import io.stategrid.cli.operator.CatalogCommand;
 import io.stategrid.cli.operator.CloseOrderCommand;
+import io.stategrid.cli.operator.ExplainCommand;
 import io.stategrid.cli.operator.ExportCommand;
 import io.stategrid.cli.operator.GetCommand;
 import io.stategrid.cli.operator.HaltCommand;
@@ -51,7 +50,8 @@ import picocli.CommandLine.Option;
       OrdersCommand.class,
       CloseOrderCommand.class,
       AllowancesCommand.class,
- ExplainCommand.class, AuditCommand.class,
+      ExplainCommand.class,
+      AuditCommand.class,
       CatalogCommand.class,
       SafeToStopCommand.class,
       StopCommand.class,

@@ -217,7 +217,8 @@ final class ReportHandler {
     booking.isOpenExpected = order.venueOrderId() == 0 ? Boolean.FALSE : null;
     booking.submitReport(
         messageNumber,
-        OrderReport.builder(ReportType.REJECTION, order.instrument(), order.isBuy())
+        OrderReport.builderForEncodedNumbers(
+                ReportType.REJECTION, order.instrument(), order.isBuy())
             .setOrder(order.rowKey()));
   }
 

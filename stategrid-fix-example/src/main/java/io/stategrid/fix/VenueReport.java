@@ -238,7 +238,8 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
   OrderReport.Builder createLiveReport(TrackedOrder order) {
     OrderReport.Builder builder =
         isLeg()
-            ? OrderReport.builder(getType(), getInstrument(), isBuy()).setOrder(order.rowKey())
+            ? OrderReport.builderForEncodedNumbers(getType(), getInstrument(), isBuy())
+                .setOrder(order.rowKey())
             : createOrderBuilder(getType(), order);
     if (isExecution()) {
       addExecution(builder);
@@ -266,7 +267,8 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     if (!isExecution()) {
       throw new IllegalArgumentException("ExecType must be a trade, a bust or a correction");
     }
-    OrderReport.Builder builder = OrderReport.builder(getType(), getInstrument(), isBuy());
+    OrderReport.Builder builder =
+        OrderReport.builderForEncodedNumbers(getType(), getInstrument(), isBuy());
     addExecution(builder);
     addOrderId(builder);
     return builder.setOrder(rowKey).setCopy(isDropCopy()).build();
@@ -279,7 +281,7 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
 
   private OrderReport.Builder createOrderBuilder(ReportType type, TrackedOrder order) {
     OrderReport.Builder builder =
-        OrderReport.builder(type, order.instrument(), order.isBuy())
+        OrderReport.builderForEncodedNumbers(type, order.instrument(), order.isBuy())
             .setOrder(order.rowKey())
             .setTotals(getQuantity(CumQty.FIELD), getLeavesQuantity())
             .setOrderPrice(getOrderPrice());

@@ -1,13 +1,12 @@
 package io.stategrid.risk;
-import java.util.concurrent.TimeUnit;
 
 import io.stategrid.Limits;
-
 import io.stategrid.risk.Allowance.State;
 import io.stategrid.risk.AllowanceProcessors.Reply;
 import io.stategrid.risk.AllowanceProcessors.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A holder's totals and unrecorded orders in one book. Not thread-safe. What is granted is first
@@ -77,7 +76,8 @@ final class AllowanceBalance {
   }
 
   /** Keeps what the check of the last charged order has read, for its {@link Decision}. */
-  void describeLastCheck(long timeNs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
+  void describeLastCheck(
+      long timeNs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
     int offset = (int) ((acceptedCount - 1) % MAX_UNRECORDED_COUNT) * ORDER_LENGTH;
     orders[offset + TIME_NS] = timeNs;
     orders[offset + MARK_PRICE] = markPrice;
@@ -145,9 +145,17 @@ final class AllowanceBalance {
               orders[offset + QUANTITY],
               orders[offset + PRICE],
               orderIds[index]);
-      records.add(new OrderRecord(order, orders[offset + AMOUNT], orders[offset + BOOK_SEQUENCE],
-  new DecisionRows.Observation(orders[offset + MARK_PRICE], orders[offset + EXPOSURE], orders[offset + WORST_NET_AMOUNT], orders[offset + NET_LIMIT]),
-  Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - orders[offset + TIME_NS]))));
+      records.add(
+          new OrderRecord(
+              order,
+              orders[offset + AMOUNT],
+              orders[offset + BOOK_SEQUENCE],
+              new DecisionRows.Observation(
+                  orders[offset + MARK_PRICE],
+                  orders[offset + EXPOSURE],
+                  orders[offset + WORST_NET_AMOUNT],
+                  orders[offset + NET_LIMIT]),
+              Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - orders[offset + TIME_NS]))));
     }
     // A total that would overflow stays as it is, and orders fall back to the owner.
     boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;

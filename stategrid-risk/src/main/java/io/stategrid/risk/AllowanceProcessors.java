@@ -1,8 +1,4 @@
 package io.stategrid.risk;
-import java.util.HashSet;
-import java.util.Set;
-
-import io.stategrid.Limits;
 
 import static io.stategrid.risk.Allowance.CONSUMED;
 import static io.stategrid.risk.Allowance.GRANTED;
@@ -10,12 +6,15 @@ import static io.stategrid.risk.Allowance.RECORDED_COUNT;
 import static io.stategrid.risk.Allowance.RETURNED;
 import static io.stategrid.risk.Allowance.STATE;
 
+import io.stategrid.Limits;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
 import io.stategrid.risk.Allowance.State;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The owner's side of allowances. Each update is safe to repeat, and to apply late. */
 final class AllowanceProcessors {
@@ -126,7 +125,8 @@ final class AllowanceProcessors {
       return;
     }
     boolean isComplete = storeRecords(context, row, report);
-    if (isComplete && report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
+    if (isComplete
+        && report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
         && row.getEnum(STATE) == State.ACTIVE) {
       row.setLong(Allowance.POSITION_LIMIT_EPOCH, report.positionLimitEpoch());
     }

@@ -31,7 +31,8 @@ final class BookControlProcessor {
       long maxOrderAmount,
       long collarBasisPoints,
       Verification verification,
-      byte[] positionLimits, String caller) {
+      byte[] positionLimits,
+      String caller) {
     Arguments(Verification verification) {
       this(UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0], "");
     }
@@ -39,11 +40,12 @@ final class BookControlProcessor {
 
   static final Processor<Arguments, ChangeResult> CHANGE_BOOK =
       Processor.of(
-          "risk.change_book_limits",
-          1,
-          Arguments.class,
-          ChangeResult.class,
-          BookControlProcessor::applyChange);
+              "risk.change_book_limits",
+              1,
+              Arguments.class,
+              ChangeResult.class,
+              BookControlProcessor::applyChange)
+          .withoutMemoryLimit();
 
   private BookControlProcessor() {}
 
@@ -52,7 +54,7 @@ final class BookControlProcessor {
     RiskStatus status = changeLimits(context, arguments.get());
     if (status == RiskStatus.APPLIED) {
       BookRows.incrementSequence(context);
- recordChange(context, arguments.get());
+      recordChange(context, arguments.get());
     } else {
       context.reject();
     }
@@ -63,11 +65,19 @@ final class BookControlProcessor {
   private static void recordChange(ProcessorContext context, Arguments change) {
     String detail =
         DecisionRows.formatLimits(change.netLimit(), change.grossLimit())
-            + DecisionRows.formatLimit("max_order", change.maxOrderAmount(), RiskModel.DECIMAL_PLACES)
+            + DecisionRows.formatLimit(
+                "max_order", change.maxOrderAmount(), RiskModel.DECIMAL_PLACES)
             + DecisionRows.formatLimit("collar_basis_points", change.collarBasisPoints(), 0)
             + (change.verification() == Verification.NOT_REQUIRED ? "detached" : "");
     if (!detail.isEmpty() || change.positionLimits().length > 0) {
-      DecisionRows.addChange(context, Decision.Kind.LIMIT_CHANGE, RiskScope.ofBook(context.getRoutingKey()), change.caller(), "", detail, change.positionLimits());
+      DecisionRows.addChange(
+          context,
+          Decision.Kind.LIMIT_CHANGE,
+          RiskScope.ofBook(context.getRoutingKey()),
+          change.caller(),
+          "",
+          detail,
+          change.positionLimits());
     }
   }
 

@@ -1,10 +1,10 @@
 package io.stategrid.risk;
-import java.util.function.BiPredicate;
 
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
+import java.util.function.BiPredicate;
 
 /** The processors of an {@link OrderChecker}. */
 final class CheckedOrders {
@@ -13,7 +13,8 @@ final class CheckedOrders {
    *
    * @param token identifies the call, so that it releases only a reservation that is its own
    */
-  record Request(long instrument, long quantity, long price, String orderId, long token, String caller) {
+  record Request(
+      long instrument, long quantity, long price, String orderId, long token, String caller) {
     Request(OrderArguments order, long token, String caller) {
       this(order.instrument(), order.quantity(), order.price(), order.orderId(), token, caller);
     }
@@ -25,11 +26,28 @@ final class CheckedOrders {
 
   /** A {@link Request} and the {@link OrderDecision} that refuses it. */
   record Refusal(
-      long instrument, long quantity, long price, String orderId, long token, String caller,
-      RiskStatus status, RiskScope.Kind scopeKind, long scopeId, String detail) {
+      long instrument,
+      long quantity,
+      long price,
+      String orderId,
+      long token,
+      String caller,
+      RiskStatus status,
+      RiskScope.Kind scopeKind,
+      long scopeId,
+      String detail) {
     Refusal(Request request, OrderDecision decision) {
-      this(request.instrument(), request.quantity(), request.price(), request.orderId(), request.token(), request.caller(),
-          decision.status(), decision.scope().kind(), decision.scope().id(), decision.detail());
+      this(
+          request.instrument(),
+          request.quantity(),
+          request.price(),
+          request.orderId(),
+          request.token(),
+          request.caller(),
+          decision.status(),
+          decision.scope().kind(),
+          decision.scope().id(),
+          decision.detail());
     }
   }
 
@@ -50,7 +68,12 @@ final class CheckedOrders {
           CheckedOrders::checkAgain);
 
   static final Processor<Request, OrderCheck> REPLACE =
-      Processor.of("risk.reserve_replacement", 1, Request.class, OrderCheck.class, CheckedOrders::reserveReplacement);
+      Processor.of(
+          "risk.reserve_replacement",
+          1,
+          Request.class,
+          OrderCheck.class,
+          CheckedOrders::reserveReplacement);
   static final Processor<Refusal, ChangeResult> RELEASE =
       declareRefusal("risk.release_checked_order", CheckedOrders::releaseOrder);
   static final Processor<Refusal, ChangeResult> RELEASE_REPLACEMENT =
@@ -66,7 +89,10 @@ final class CheckedOrders {
   private static Processor<Refusal, ChangeResult> declareRefusal(
       String name, BiPredicate<ProcessorContext, Refusal> release) {
     return Processor.of(
-        name, 1, Refusal.class, ChangeResult.class,
+        name,
+        1,
+        Refusal.class,
+        ChangeResult.class,
         (context, arguments, result) -> {
           Refusal refusal = arguments.get();
           if (release.test(context, refusal) && BookRows.getLimitRow(context).exists()) {
@@ -74,8 +100,12 @@ final class CheckedOrders {
                 context,
                 Decision.Kind.REFUSAL,
                 refusal.caller(),
-                new OrderArguments(refusal.instrument(), refusal.quantity(), refusal.price(), refusal.orderId()),
-                new OrderDecision(refusal.status(), new RiskScope(refusal.scopeKind(), refusal.scopeId()), refusal.detail()),
+                new OrderArguments(
+                    refusal.instrument(), refusal.quantity(), refusal.price(), refusal.orderId()),
+                new OrderDecision(
+                    refusal.status(),
+                    new RiskScope(refusal.scopeKind(), refusal.scopeId()),
+                    refusal.detail()),
                 DecisionRows.observeBook(context, refusal.instrument(), refusal.quantity()),
                 0);
           }
@@ -84,13 +114,20 @@ final class CheckedOrders {
   }
 
   /** A refusal undoes its reservation, because a rejection would discard its record too. */
-  private static void reserveOrder(ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
+  private static void reserveOrder(
+      ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
     Request request = arguments.get();
     String orderId = request.orderId();
     boolean isNew = !OrderRows.getState(context, orderId).exists();
     boolean hadOrders = BookRows.getLimitRow(context).getBoolean(BookLimit.HAS_ORDERS);
     OrderCheck check =
-        OrderProcessors.addOrder(context, orderId, request.instrument(), request.quantity(), request.price(), request.token());
+        OrderProcessors.addOrder(
+            context,
+            orderId,
+            request.instrument(),
+            request.quantity(),
+            request.price(),
+            request.token());
     recordCheck(context, Decision.Kind.ORDER, request, check, result);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     if (check.status() != RiskStatus.APPLIED && isNew && order.exists()) {
@@ -101,7 +138,8 @@ final class CheckedOrders {
     }
   }
 
-  private static void reserveReplacement(ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
+  private static void reserveReplacement(
+      ProcessorContext context, Value<Request> arguments, Value<OrderCheck> result) {
     Request request = arguments.get();
     OrderCheck check = OrderReplacements.addReplacement(context, request);
     recordCheck(context, Decision.Kind.REPLACEMENT, request, check, result);
@@ -116,7 +154,8 @@ final class CheckedOrders {
     OrderCheck check = checkReservation(context, request);
     if (check.status() == RiskStatus.APPLIED) {
       // The first caller may still fail, and must not release what this one accepts.
-      OrderRows.getState(context, request.orderId()).setLong(OrderState.RESERVATION_TOKEN, request.token());
+      OrderRows.getState(context, request.orderId())
+          .setLong(OrderState.RESERVATION_TOKEN, request.token());
     }
     recordCheck(context, Decision.Kind.ORDER, request, check, result);
   }
@@ -156,7 +195,11 @@ final class CheckedOrders {
   }
 
   private static void recordCheck(
-      ProcessorContext context, Decision.Kind kind, Request request, OrderCheck check, Value<OrderCheck> result) {
+      ProcessorContext context,
+      Decision.Kind kind,
+      Request request,
+      OrderCheck check,
+      Value<OrderCheck> result) {
     if (check.status() == RiskStatus.APPLIED) {
       BookRows.incrementSequence(context);
     }

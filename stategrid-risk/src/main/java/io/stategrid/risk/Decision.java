@@ -1,6 +1,6 @@
 package io.stategrid.risk;
-import io.stategrid.DecimalPlaces;
 
+import io.stategrid.DecimalPlaces;
 
 /**
  * The record of an order check, or of a change of limits or halts. The update that decides writes

@@ -1,15 +1,14 @@
 package io.stategrid.risk;
+
 import io.stategrid.Grid;
 import io.stategrid.GridException;
-import java.util.List;
-import java.util.stream.LongStream;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.risk.DecisionRows.Head;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-
-
-import io.stategrid.risk.DecisionRows.Head;
+import java.util.stream.LongStream;
 
 /**
  * Reads the {@link Decision}s of a book, or with {@link Firm#KEY} those of the desks and the firm.
@@ -31,7 +30,11 @@ public final class DecisionLog {
    * @param archivedCount the records below this number are archived and deleted
    */
   public record Batch(
-      long firstNumber, SortedMap<Long, Decision> decisions, Cursor end, boolean hasMore, long archivedCount) {}
+      long firstNumber,
+      SortedMap<Long, Decision> decisions,
+      Cursor end,
+      boolean hasMore,
+      long archivedCount) {}
 
   /** The most rows of one forwarded read. */
   private static final int MAX_READ_LENGTH = 200;
@@ -42,7 +45,9 @@ public final class DecisionLog {
     this.grid = grid;
   }
 
-  /** Returns about {@code maxCount} records that follow {@code cursor}, or all if there are fewer. */
+  /**
+   * Returns about {@code maxCount} records that follow {@code cursor}, or all if there are fewer.
+   */
   public Batch readBatch(long routingKey, Cursor cursor, int maxCount) {
     Row<Head> headRow = DecisionRows.HEAD_TABLE.newRow().setKey(DecisionRows.HEAD_KEY);
     readRows(routingKey, List.of(headRow));
@@ -50,7 +55,9 @@ public final class DecisionLog {
     boolean isSameNumbering = cursor.number() >= 0 && cursor.lossEpoch() == head.lossEpoch();
     long firstNumber = isSameNumbering ? cursor.number() : head.archivedCount();
     SortedMap<Long, Decision> decisions = new TreeMap<>();
-    long number = Math.max(firstNumber, Math.max(head.archivedCount(), head.count() - DecisionRows.MAX_COUNT));
+    long number =
+        Math.max(
+            firstNumber, Math.max(head.archivedCount(), head.count() - DecisionRows.MAX_COUNT));
     while (number < head.count() && decisions.size() < maxCount) {
       List<Row<Decision>> rows =
           LongStream.range(number, Math.min(head.count(), number + MAX_READ_LENGTH))
@@ -60,7 +67,9 @@ public final class DecisionLog {
       for (Row<Decision> row : rows) {
         Decision decision = row.exists() ? row.get() : null;
         // A loss can bring back records that the reader has, because their deletion is lost.
-        if (decision != null && decision.lossEpoch() == cursor.lossEpoch() && number < cursor.number()) {
+        if (decision != null
+            && decision.lossEpoch() == cursor.lossEpoch()
+            && number < cursor.number()) {
           firstNumber = number + 1;
         } else if (decision != null) {
           decisions.put(number, decision);
@@ -69,7 +78,11 @@ public final class DecisionLog {
       }
     }
     return new Batch(
-        firstNumber, decisions, new Cursor(head.lossEpoch(), number), number < head.count(), head.archivedCount());
+        firstNumber,
+        decisions,
+        new Cursor(head.lossEpoch(), number),
+        number < head.count(),
+        head.archivedCount());
   }
 
   /** Deletes the records before {@code cursor}. Call it once their copies are durable. */
@@ -77,7 +90,9 @@ public final class DecisionLog {
     Head request = new Head(0, cursor.number(), cursor.lossEpoch());
     Head head;
     do {
-      head = GridCalls.callProcessor(grid, DecisionRows.DELETE_ARCHIVED, getScope(routingKey), request);
+      head =
+          GridCalls.callProcessor(
+              grid, DecisionRows.DELETE_ARCHIVED, getScope(routingKey), request);
     } while (head.lossEpoch() == cursor.lossEpoch()
         && head.archivedCount() < Math.min(cursor.number(), head.count()));
   }

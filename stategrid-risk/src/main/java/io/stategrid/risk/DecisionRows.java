@@ -1,17 +1,16 @@
 package io.stategrid.risk;
-import java.math.BigDecimal;
-import java.time.Duration;
+
 import io.stategrid.Grid;
-import java.net.InetSocketAddress;
 import io.stategrid.LongField;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
-
-
 import io.stategrid.risk.Decision.Kind;
+import java.math.BigDecimal;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 
 /** Writes and deletes the {@link Decision}s of one routing key. */
 final class DecisionRows {
@@ -34,14 +33,16 @@ final class DecisionRows {
 
   /** Takes the head that an archiver has read, with its new {@code archivedCount}. */
   static final Processor<Head, Head> DELETE_ARCHIVED =
-      Processor.of("risk.delete_decisions", 1, Head.class, Head.class, DecisionRows::deleteArchived);
+      Processor.of(
+          "risk.delete_decisions", 1, Head.class, Head.class, DecisionRows::deleteArchived);
 
   private static final int MAX_DELETION_COUNT = 1000;
   private static final int MAX_CALLER_LENGTH = 80;
   private static final int MAX_DETAIL_LENGTH = 500;
   private static final byte[] NO_ITEMS = {};
   private static final LongField<Head> COUNT = HEAD_TABLE.getSchema().getLongField("count");
-  private static final LongField<Head> ARCHIVED = HEAD_TABLE.getSchema().getLongField("archivedCount");
+  private static final LongField<Head> ARCHIVED =
+      HEAD_TABLE.getSchema().getLongField("archivedCount");
   private static final LongField<Head> EPOCH = HEAD_TABLE.getSchema().getLongField("lossEpoch");
 
   private DecisionRows() {}
@@ -49,7 +50,8 @@ final class DecisionRows {
   /** Returns the {@link Decision#caller} of this process. */
   static String formatCaller(Grid grid) {
     InetSocketAddress address = grid.getConfig().getAdvertisedAddress();
-    String caller = System.getProperty("user.name") + "@" + address.getHostString() + ":" + address.getPort();
+    String caller =
+        System.getProperty("user.name") + "@" + address.getHostString() + ":" + address.getPort();
     return truncateText(caller.replaceAll("\\P{Print}", "?"), MAX_CALLER_LENGTH);
   }
 
@@ -61,7 +63,11 @@ final class DecisionRows {
     return new Observation(
         markPrice,
         exposure.getLong(BookExposure.EXPOSURE),
-        WorstCases.computeNetAmount(exposure, limit, BookControls.getRow(context), WorstCases.getDirection(quantity, markPrice)),
+        WorstCases.computeNetAmount(
+            exposure,
+            limit,
+            BookControls.getRow(context),
+            WorstCases.getDirection(quantity, markPrice)),
         limit.getLong(BookLimit.LIMIT));
   }
 
@@ -97,16 +103,38 @@ final class DecisionRows {
 
   /** Records a change of the routing key's book. */
   static void addBookChange(ProcessorContext context, Kind kind, String subject, String detail) {
-    addChange(context, kind, RiskScope.ofBook(context.getRoutingKey()), "", subject, detail, NO_ITEMS);
+    addChange(
+        context, kind, RiskScope.ofBook(context.getRoutingKey()), "", subject, detail, NO_ITEMS);
   }
 
   static void addChange(
-      ProcessorContext context, Kind kind, RiskScope scope, String caller, String subject, String detail, byte[] items) {
+      ProcessorContext context,
+      Kind kind,
+      RiskScope scope,
+      String caller,
+      String subject,
+      String detail,
+      byte[] items) {
     addRecord(
         context,
         new Decision(
-            kind, RiskStatus.APPLIED, context.getWallTimeMs(), context.getLossEpoch(), scope.kind(), scope.id(),
-            caller, subject, 0, 0, 0, 0, 0, 0, 0, detail, items));
+            kind,
+            RiskStatus.APPLIED,
+            context.getWallTimeMs(),
+            context.getLossEpoch(),
+            scope.kind(),
+            scope.id(),
+            caller,
+            subject,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            detail,
+            items));
   }
 
   /** Returns {@code name=amount} and a space, or nothing for {@link LimitChange#UNCHANGED}. */
@@ -134,13 +162,17 @@ final class DecisionRows {
     }
   }
 
-  private static void deleteArchived(ProcessorContext context, Value<Head> arguments, Value<Head> result) {
+  private static void deleteArchived(
+      ProcessorContext context, Value<Head> arguments, Value<Head> result) {
     Row<Head> head = context.getRow(HEAD_TABLE, HEAD_KEY);
     // After an accepted loss, the same numbers belong to records that the archiver has not read.
     if (head.exists() && head.getLong(EPOCH) == arguments.getLong(EPOCH)) {
       long targetNumber = Math.min(arguments.getLong(ARCHIVED), head.getLong(COUNT));
-      long number = Math.max(head.getLong(ARCHIVED), Math.min(targetNumber, head.getLong(COUNT) - MAX_COUNT));
-      for (long endNumber = Math.min(targetNumber, number + MAX_DELETION_COUNT); number < endNumber; number++) {
+      long number =
+          Math.max(head.getLong(ARCHIVED), Math.min(targetNumber, head.getLong(COUNT) - MAX_COUNT));
+      for (long endNumber = Math.min(targetNumber, number + MAX_DELETION_COUNT);
+          number < endNumber;
+          number++) {
         context.getRow(TABLE, number).delete();
       }
       head.setLong(ARCHIVED, number);

@@ -49,7 +49,7 @@ public final class Firm {
   static void checkScale(long instrument, boolean usesInstrumentScale) {
     if (isNamed(instrument) && !usesInstrumentScale) {
       throw new IllegalArgumentException(
-          "instrument=%d has a name, with priceDecimalPlaces=%d and quantityDecimalPlaces=%d; pass its Instrument, or encode the numbers with it and use usesInstrumentScale or addEncodedPosition"
+          "instrument=%d has a name, with priceDecimalPlaces=%d and quantityDecimalPlaces=%d; pass its Instrument, or encode the numbers with it and use usesInstrumentScale or the method with Encoded in its name"
               .formatted(
                   instrument,
                   getPriceDecimalPlaces(instrument),

@@ -20,7 +20,12 @@ final class HaltProcessor {
 
   static final Processor<Arguments, ChangeResult> CHANGE_HALT =
       Processor.of(
-          "risk.change_halt", 1, Arguments.class, ChangeResult.class, HaltProcessor::applyAction);
+              "risk.change_halt",
+              1,
+              Arguments.class,
+              ChangeResult.class,
+              HaltProcessor::applyAction)
+          .withoutMemoryLimit();
 
   /** Keeps the row within {@code Limits.MAX_VALUE_LENGTH}, with room for an automatic halt. */
   private static final int MAX_HALT_COUNT = 64;
@@ -31,10 +36,15 @@ final class HaltProcessor {
   static void setBookHalted(ProcessorContext context, boolean isHalted) {
     RiskScope book = RiskScope.ofBook(context.getRoutingKey());
     if (getHaltRow(context, book).exists()) {
-      changeHalts(context, book, isHalted ? Action.HALT : Action.RESUME, Halt.UNSPECIFIED_REASON, "");
+      changeHalts(
+          context, book, isHalted ? Action.HALT : Action.RESUME, Halt.UNSPECIFIED_REASON, "");
     } else {
       if (BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) != isHalted) {
-        DecisionRows.addBookChange(context, isHalted ? Decision.Kind.HALT : Decision.Kind.RESUMPTION, Halt.UNSPECIFIED_REASON, "");
+        DecisionRows.addBookChange(
+            context,
+            isHalted ? Decision.Kind.HALT : Decision.Kind.RESUMPTION,
+            Halt.UNSPECIFIED_REASON,
+            "");
       }
       BookRows.getLimitRow(context).setBoolean(BookLimit.HALTED, isHalted);
     }
@@ -66,7 +76,8 @@ final class HaltProcessor {
     }
     RiskStatus status = checkExistence(context, scope);
     if (status == RiskStatus.APPLIED && arguments.action() != Action.REFRESH) {
-      status = changeHalts(context, scope, arguments.action(), arguments.reason(), arguments.caller());
+      status =
+          changeHalts(context, scope, arguments.action(), arguments.reason(), arguments.caller());
     }
     if (status == RiskStatus.APPLIED && isBook) {
       BookRows.incrementSequence(context);
@@ -112,8 +123,16 @@ final class HaltProcessor {
       halts.add(halt);
     }
     HaltSet.storeHalts(row, halts);
-    Decision.Kind haltKind = halt.reduceOnly() ? Decision.Kind.REDUCE_ONLY_HALT : Decision.Kind.HALT;
-    DecisionRows.addChange(context, action == Action.RESUME ? Decision.Kind.RESUMPTION : haltKind, scope, caller, reason, "", new byte[0]);
+    Decision.Kind haltKind =
+        halt.reduceOnly() ? Decision.Kind.REDUCE_ONLY_HALT : Decision.Kind.HALT;
+    DecisionRows.addChange(
+        context,
+        action == Action.RESUME ? Decision.Kind.RESUMPTION : haltKind,
+        scope,
+        caller,
+        reason,
+        "",
+        new byte[0]);
     if (isBook) {
       limit.setBoolean(BookLimit.HALTED, row.getBoolean(HaltSet.HALTED));
       Row<BookControls> controls = BookControls.getRow(context);

@@ -49,7 +49,8 @@ final class HierarchyRows {
       long netLimit,
       long grossLimit,
       byte[] addedBooks,
-      byte[] removedBooks, String caller) {}
+      byte[] removedBooks,
+      String caller) {}
 
   /** The added and removed books that fit one update. */
   static final int MAX_CHANGED_BOOK_COUNT = 500;
@@ -66,7 +67,12 @@ final class HierarchyRows {
 
   static final Processor<Change, ChangeResult> CHANGE_HIERARCHY =
       Processor.of(
-          "risk.change_hierarchy", 1, Change.class, ChangeResult.class, HierarchyRows::applyChange);
+              "risk.change_hierarchy",
+              1,
+              Change.class,
+              ChangeResult.class,
+              HierarchyRows::applyChange)
+          .withoutMemoryLimit();
 
   private HierarchyRows() {}
 
@@ -130,13 +136,22 @@ final class HierarchyRows {
     RiskScope scope = new RiskScope(change.kind(), change.id());
     String limits = DecisionRows.formatLimits(change.netLimit(), change.grossLimit());
     if (!limits.isEmpty()) {
-      DecisionRows.addChange(context, Decision.Kind.LIMIT_CHANGE, scope, change.caller(), "", limits, new byte[0]);
+      DecisionRows.addChange(
+          context, Decision.Kind.LIMIT_CHANGE, scope, change.caller(), "", limits, new byte[0]);
     }
     if (change.addedBooks().length > 0) {
-      DecisionRows.addChange(context, Decision.Kind.BOOKS_ADDED, scope, change.caller(), "", "", change.addedBooks());
+      DecisionRows.addChange(
+          context, Decision.Kind.BOOKS_ADDED, scope, change.caller(), "", "", change.addedBooks());
     }
     if (change.removedBooks().length > 0) {
-      DecisionRows.addChange(context, Decision.Kind.BOOKS_REMOVED, scope, change.caller(), "", "", change.removedBooks());
+      DecisionRows.addChange(
+          context,
+          Decision.Kind.BOOKS_REMOVED,
+          scope,
+          change.caller(),
+          "",
+          "",
+          change.removedBooks());
     }
   }
 }

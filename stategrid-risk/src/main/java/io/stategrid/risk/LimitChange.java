@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -51,7 +52,22 @@ public final class LimitChange {
   }
 
   /** Bounds a book's quantity of {@code instrument}, long and short, after any fills. */
+  public LimitChange setPositionLimit(Instrument instrument, BigDecimal maxQuantity) {
+    return setEncodedPositionLimit(instrument, instrument.encodeQuantity(maxQuantity));
+  }
+
+  /** Works as the other form, for an instrument without a name. */
   public LimitChange setPositionLimit(long instrument, long maxQuantity) {
+    Firm.checkScale(instrument, false);
+    return putPositionLimit(instrument, maxQuantity);
+  }
+
+  /** Takes a result of {@link Instrument#encodeQuantity}, or {@link #NO_LIMIT}. */
+  public LimitChange setEncodedPositionLimit(Instrument instrument, long maxQuantity) {
+    return putPositionLimit(instrument.getRegisteredId(), maxQuantity);
+  }
+
+  private LimitChange putPositionLimit(long instrument, long maxQuantity) {
     maxQuantitiesByInstrument.put(instrument, checkValue("maxQuantity", maxQuantity));
     return this;
   }

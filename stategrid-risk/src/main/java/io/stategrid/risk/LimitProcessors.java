@@ -65,12 +65,15 @@ final class LimitProcessors {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = checkExistence(limit);
     limit.setLong(BookLimit.LIMIT, getLimitAmount(arguments));
- recordLimit(context, limit);
+    recordLimit(context, limit);
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 
   static void recordLimit(ProcessorContext context, Row<BookLimit> limit) {
-    DecisionRows.addBookChange(context, Decision.Kind.LIMIT_CHANGE, "",
+    DecisionRows.addBookChange(
+        context,
+        Decision.Kind.LIMIT_CHANGE,
+        "",
         DecisionRows.formatLimits(limit.getLong(BookLimit.LIMIT), LimitChange.UNCHANGED));
   }
 
@@ -91,7 +94,8 @@ final class LimitProcessors {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = checkExistence(limit);
     limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, maxAgeSeconds);
- DecisionRows.addBookChange(context, Decision.Kind.LIMIT_CHANGE, "", "max_mark_age=" + maxAgeSeconds + "s");
+    DecisionRows.addBookChange(
+        context, Decision.Kind.LIMIT_CHANGE, "", "max_mark_age=" + maxAgeSeconds + "s");
     BookRows.finishLimitUpdate(context, status, limit, result);
   }
 

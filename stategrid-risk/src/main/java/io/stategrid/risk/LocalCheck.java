@@ -119,14 +119,19 @@ final class LocalCheck {
     }
     hasChanged = true;
     BookTotalRows totals = rows.totals;
-    if (!balance.tryCharge(instrument, quantity, price, orderId, amount, totals.limit.getLong(BookLimit.SEQUENCE))) {
+    if (!balance.tryCharge(
+        instrument, quantity, price, orderId, amount, totals.limit.getLong(BookLimit.SEQUENCE))) {
       return RiskStatus.NO_ALLOWANCE;
     }
     balance.describeLastCheck(
         nowNs,
         markPrice,
         totals.exposure.getLong(BookExposure.EXPOSURE),
-        WorstCases.computeNetAmount(totals.exposure, totals.limit, totals.controls, WorstCases.getDirection(quantity, markPrice)),
+        WorstCases.computeNetAmount(
+            totals.exposure,
+            totals.limit,
+            totals.controls,
+            WorstCases.getDirection(quantity, markPrice)),
         totals.limit.getLong(BookLimit.LIMIT));
     return RiskStatus.APPLIED;
   }

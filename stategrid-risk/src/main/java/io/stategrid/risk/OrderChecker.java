@@ -1,5 +1,4 @@
 package io.stategrid.risk;
-import io.stategrid.risk.CheckedOrders.Refusal;
 
 import static java.util.stream.Collectors.joining;
 
@@ -9,6 +8,7 @@ import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.TerminationCause;
+import io.stategrid.risk.CheckedOrders.Refusal;
 import io.stategrid.risk.CheckedOrders.Request;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -64,7 +64,7 @@ public final class OrderChecker {
     lastToken = new AtomicLong(tokenSeed >>> 2);
     this.grid = grid;
     this.timer = timer;
- caller = DecisionRows.formatCaller(grid);
+    caller = DecisionRows.formatCaller(grid);
     verifier = new ParentVerifier(grid, timer);
     termination = grid.getTermination();
     allowances = new AllowanceAgent(grid, timer, verifier, termination::isDone);
@@ -238,9 +238,11 @@ public final class OrderChecker {
 
   /** Releases a replacement that was not sent, or that the venue has rejected. Safe to repeat. */
   public void releaseReplacement(long book, String orderId, String replacementId) {
-RiskScope scope = RiskScope.ofBook(book);
-    Refusal refusal = new Refusal(new Request(0, 0, 0, orderId, OrderReport.computeDigest(replacementId), caller),
-        new OrderDecision(RiskStatus.WITHDRAWN, scope, "replacementId=" + replacementId));
+    RiskScope scope = RiskScope.ofBook(book);
+    Refusal refusal =
+        new Refusal(
+            new Request(0, 0, 0, orderId, OrderReport.computeDigest(replacementId), caller),
+            new OrderDecision(RiskStatus.WITHDRAWN, scope, "replacementId=" + replacementId));
     var _ = GridCalls.callProcessor(grid, CheckedOrders.RELEASE_REPLACEMENT, scope, refusal);
   }
 
@@ -258,7 +260,8 @@ RiskScope scope = RiskScope.ofBook(book);
     try {
       check = GridCalls.callProcessor(grid, reservation, scope, request);
     } catch (GridException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
+      timer.scheduleTask(
+          0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
       throw exception;
     }
     if (check.status() != RiskStatus.APPLIED) {
@@ -268,7 +271,8 @@ RiskScope scope = RiskScope.ofBook(book);
     try {
       decision = verifyReservation(scope, check);
     } catch (RuntimeException exception) {
-      timer.scheduleTask(0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
+      timer.scheduleTask(
+          0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
       throw exception;
     }
     if (!decision.isAccepted()) {
@@ -306,7 +310,8 @@ RiskScope scope = RiskScope.ofBook(book);
   }
 
   private static Refusal describeFailure(RiskScope book, Request request, RuntimeException cause) {
-    return new Refusal(request, new OrderDecision(RiskStatus.WITHDRAWN, book, String.valueOf(cause.getMessage())));
+    return new Refusal(
+        request, new OrderDecision(RiskStatus.WITHDRAWN, book, String.valueOf(cause.getMessage())));
   }
 
   private boolean isAcceptedLocally(long book, OrderArguments order) {

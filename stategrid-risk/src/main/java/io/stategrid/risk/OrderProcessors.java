@@ -28,13 +28,22 @@ final class OrderProcessors {
   }
 
   /** Records nothing in an unknown book, which no archiver would find. */
-  static void recordCheck(ProcessorContext context, Decision.Kind kind, String caller, OrderArguments order, OrderCheck check) {
+  static void recordCheck(
+      ProcessorContext context,
+      Decision.Kind kind,
+      String caller,
+      OrderArguments order,
+      OrderCheck check) {
     if (BookRows.getLimitRow(context).exists()) {
       RiskScope book = RiskScope.ofBook(context.getRoutingKey());
       DecisionRows.addOrder(
-          context, kind, caller, order,
+          context,
+          kind,
+          caller,
+          order,
           OrderDecision.fromValues(check.status(), book, check.value(), check.limit()),
-          DecisionRows.observeBook(context, order.instrument(), order.quantity()), 0);
+          DecisionRows.observeBook(context, order.instrument(), order.quantity()),
+          0);
     }
   }
 

@@ -1,6 +1,4 @@
 package io.stategrid.risk;
-import java.util.Set;
-
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +7,7 @@ import io.stategrid.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * An order that was accepted from an allowance, and is stored afterwards without a check.
@@ -17,11 +16,18 @@ import java.util.List;
  * @param bookSequence the {@link BookLimit#sequence} that its check has read
  * @param ageMs the time from its check to its report
  */
-record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, DecisionRows.Observation seen, long ageMs) {
+record OrderRecord(
+    OrderArguments order,
+    long chargedAmount,
+    long bookSequence,
+    DecisionRows.Observation seen,
+    long ageMs) {
   /** The encoded length without the id. */
   static final int FIXED_LENGTH = 10 * Long.BYTES + Integer.BYTES;
 
-  /** With the longest ids, the rows of this many listed orders fit {@code Limits.MAX_UPDATE_LENGTH}. */
+  /**
+   * With the longest ids, the rows of this many listed orders fit {@code Limits.MAX_UPDATE_LENGTH}.
+   */
   static final int MAX_BATCH_SIZE = 24;
 
   private static final int ORDER_ROWS_LENGTH = 760;
@@ -54,8 +60,7 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
     List<byte[]> ids =
         records.stream().map(record -> record.order.orderId().getBytes(UTF_8)).toList();
     ByteBuffer buffer =
-        ByteBuffer.allocate(
-            ids.stream().mapToInt(id -> FIXED_LENGTH + id.length).sum());
+        ByteBuffer.allocate(ids.stream().mapToInt(id -> FIXED_LENGTH + id.length).sum());
     for (int index = 0; index < records.size(); index++) {
       OrderArguments order = records.get(index).order;
       buffer.putLong(order.instrument()).putLong(order.quantity()).putLong(order.price());
@@ -63,7 +68,10 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
       OrderRecord record = records.get(index);
       buffer.putLong(record.chargedAmount).putLong(record.bookSequence);
       buffer.putLong(record.seen.markPrice()).putLong(record.seen.exposure());
-      buffer.putLong(record.seen.worstNetAmount()).putLong(record.seen.netLimit()).putLong(record.ageMs);
+      buffer
+          .putLong(record.seen.worstNetAmount())
+          .putLong(record.seen.netLimit())
+          .putLong(record.ageMs);
     }
     return buffer.array();
   }
@@ -79,8 +87,11 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
       records.add(
           new OrderRecord(
               new OrderArguments(instrument, quantity, price, new String(id, UTF_8)),
-              buffer.getLong(), buffer.getLong(),
-  new DecisionRows.Observation(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()), buffer.getLong()));
+              buffer.getLong(),
+              buffer.getLong(),
+              new DecisionRows.Observation(
+                  buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()),
+              buffer.getLong()));
     }
     return records;
   }
@@ -90,7 +101,8 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
    * order's, it is reserved under the id with a suffix, because it may be working.
    */
   void storeAcceptedOrder(ProcessorContext context, String holder, long holderId, long number) {
-    OrderDecision decision = new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(context.getRoutingKey()), "");
+    OrderDecision decision =
+        new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(context.getRoutingKey()), "");
     DecisionRows.addOrder(context, Decision.Kind.LOCAL_ORDER, holder, order, decision, seen, ageMs);
     String orderId = order.orderId();
     Row<OrderState> state = OrderRows.getState(context, orderId);
@@ -110,7 +122,8 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
    */
   int estimateWriteLength(ProcessorContext context, String holder, Set<Long> instruments) {
     int levelsLength =
-        context.getRow(OrderTotals.TABLE, order.instrument()).getInt(OrderTotals.LEVEL_COUNT) * PriceLevels.LEVEL_LENGTH;
+        context.getRow(OrderTotals.TABLE, order.instrument()).getInt(OrderTotals.LEVEL_COUNT)
+            * PriceLevels.LEVEL_LENGTH;
     int sharedLength =
         levelsLength > SHARED_LEVELS_LENGTH
             ? PriceLevels.CHUNK_LENGTH + INSTRUMENT_ROWS_LENGTH
@@ -142,7 +155,11 @@ record OrderRecord(OrderArguments order, long chargedAmount, long bookSequence, 
     if (state.getLong(OrderState.STATEMENT_ID) == 0
         && -state.getLong(OrderState.RESERVATION_TOKEN) <= bookSequence) {
       OrderRows.initializeState(
-          context, state, order.instrument(), order.quantity() > 0, OrderLimits.selectPrice(order.price(), seen.markPrice()));
+          context,
+          state,
+          order.instrument(),
+          order.quantity() > 0,
+          OrderLimits.selectPrice(order.price(), seen.markPrice()));
       state.setLong(OrderState.LEAVES, Math.max(0, leavesQuantity));
     }
     state.setBoolean(OrderState.RESERVED, true);

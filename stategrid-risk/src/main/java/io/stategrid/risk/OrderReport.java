@@ -45,8 +45,14 @@ public record OrderReport(
   private static final Schema<OrderReport> SCHEMA = Schema.of(OrderReport.class);
   static final int MIN_LEG_COUNT = 2;
 
-  /** Starts a report on an order, or on a leg, that buys or sells {@code instrument}. */
+  /** Starts a report on an order, or on a leg, that buys or sells an instrument without a name. */
   public static Builder builder(ReportType type, long instrument, boolean buy) {
+    Firm.checkScale(instrument, false);
+    return builderForEncodedNumbers(type, instrument, buy);
+  }
+
+  /** Starts a report whose prices and quantities are as its {@link Instrument} encodes them. */
+  public static Builder builderForEncodedNumbers(ReportType type, long instrument, boolean buy) {
     Builder builder = new Builder().setLong("instrument", instrument).setBoolean("buy", buy);
     builder.value.setEnum(SCHEMA.getEnumField("type", ReportType.class), type);
     return builder;

@@ -37,14 +37,24 @@ public final class PricePublisher implements AutoCloseable {
 
   /** Publishes a tick that has no time of its own. */
   public void publishPrice(Instrument instrument, BigDecimal price) {
-    publishPrice(instrument.getRegisteredId(), instrument.encodePrice(price), 0);
+    publishEncodedPrice(instrument, instrument.encodePrice(price), 0);
   }
 
   /**
-   * Publishes a tick, whose parameters are those of {@link MarkArguments}. A book that becomes a
-   * holder within a minute gets it too.
+   * Publishes a tick of an instrument without a name, whose parameters are those of {@link
+   * MarkArguments}. A book that becomes a holder within a minute gets it too.
    */
   public void publishPrice(long instrument, long price, long markTime) {
+    Firm.checkScale(instrument, false);
+    offerTick(instrument, price, markTime);
+  }
+
+  /** Publishes a result of {@link Instrument#encodePrice}, without an allocation. */
+  public void publishEncodedPrice(Instrument instrument, long price, long markTime) {
+    offerTick(instrument.getRegisteredId(), price, markTime);
+  }
+
+  private void offerTick(long instrument, long price, long markTime) {
     if (markTime < 0) {
       throw new IllegalArgumentException("markTime=" + markTime + " must not be negative");
     }

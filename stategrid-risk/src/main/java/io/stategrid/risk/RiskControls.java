@@ -99,6 +99,13 @@ public final class RiskControls {
         });
   }
 
+  /** Returns whether only an {@link OrderChecker} may reserve in the book, as after its removal. */
+  public boolean needsVerification(long book) {
+    Row<BookControls> row = BookControls.TABLE.newRow().setKey(BookControls.KEY);
+    GridCalls.readRows(grid, RiskScope.ofBook(book), row);
+    return row.getBoolean(BookControls.NEEDS_VERIFICATION);
+  }
+
   /** Returns the desks that have a book. */
   public List<RiskScope> listDesks() {
     return Hierarchy.readHierarchy(grid).parents().keySet().stream()
@@ -208,7 +215,8 @@ public final class RiskControls {
 
   private boolean changeHalt(RiskScope scope, Action action, String reason) {
     HaltProcessor.Arguments arguments =
-        new HaltProcessor.Arguments(action, scope.kind(), scope.id(), reason, DecisionRows.formatCaller(grid));
+        new HaltProcessor.Arguments(
+            action, scope.kind(), scope.id(), reason, DecisionRows.formatCaller(grid));
     RiskStatus status = callProcessor(grid, HaltProcessor.CHANGE_HALT, scope, arguments).status();
     checkStatus(scope, status);
     return status == RiskStatus.APPLIED;
@@ -267,7 +275,8 @@ public final class RiskControls {
             change.maxOrderAmount,
             change.collarBasisPoints,
             Verification.UNCHANGED,
-            LongLists.encodeList(pairs), DecisionRows.formatCaller(grid)));
+            LongLists.encodeList(pairs),
+            DecisionRows.formatCaller(grid)));
   }
 
   private void changeParent(RiskScope parent, LimitChange change) {
@@ -294,7 +303,8 @@ public final class RiskControls {
             change.netLimit,
             change.grossLimit,
             LongLists.encodeList(change.addedBooks),
-            LongLists.encodeList(change.removedBooks), DecisionRows.formatCaller(grid));
+            LongLists.encodeList(change.removedBooks),
+            DecisionRows.formatCaller(grid));
     checkStatus(
         parent, callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments).status());
   }

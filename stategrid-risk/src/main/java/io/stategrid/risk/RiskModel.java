@@ -68,7 +68,12 @@ public final class RiskModel {
   /** Sets a book's limit, even below what is reserved. */
   public static final Processor<AmountArguments, RiskResult> SET_LIMIT =
       Processor.of(
-          "risk.set_limit", 1, AmountArguments.class, RiskResult.class, LimitProcessors::setLimit);
+              "risk.set_limit",
+              1,
+              AmountArguments.class,
+              RiskResult.class,
+              LimitProcessors::setLimit)
+          .withoutMemoryLimit();
 
   /** Changes nothing. It is rejected if the book is unknown, halted or unreconciled. */
   public static final Processor<AmountArguments, RiskResult> CHECK_BOOK =
@@ -78,7 +83,12 @@ public final class RiskModel {
   /** Sets or clears the halt of a book that has the {@link Halt#UNSPECIFIED_REASON}. */
   public static final Processor<HaltArguments, RiskResult> SET_HALTED =
       Processor.of(
-          "risk.set_halted", 1, HaltArguments.class, RiskResult.class, LimitProcessors::setHalted);
+              "risk.set_halted",
+              1,
+              HaltArguments.class,
+              RiskResult.class,
+              LimitProcessors::setHalted)
+          .withoutMemoryLimit();
 
   /**
    * Makes a book reject reservations as {@link RiskStatus#UNRECONCILED}, by suspending one of its
@@ -96,11 +106,12 @@ public final class RiskModel {
   /** Sets the age at which the marks of a book become invalid. */
   public static final Processor<MarkAgeArguments, RiskResult> SET_MAX_MARK_AGE =
       Processor.of(
-          "risk.set_max_mark_age",
-          1,
-          MarkAgeArguments.class,
-          RiskResult.class,
-          LimitProcessors::setMaxMarkAge);
+              "risk.set_max_mark_age",
+              1,
+              MarkAgeArguments.class,
+              RiskResult.class,
+              LimitProcessors::setMaxMarkAge)
+          .withoutMemoryLimit();
 
   /**
    * Reserves an order's value, at the greater magnitude of its price and the mark, on the side to
@@ -275,7 +286,9 @@ public final class RiskModel {
             BookLimit.TABLE,
             BookControls.TABLE,
             BookControls.POSITION_TABLE,
-            DecisionRows.HEAD_TABLE, DecisionRows.TABLE, Allowance.TABLE,
+            DecisionRows.HEAD_TABLE,
+            DecisionRows.TABLE,
+            Allowance.TABLE,
             Allowance.TOMBSTONE_TABLE,
             HaltSet.TABLE,
             HierarchyRows.HEAD_TABLE,
@@ -355,7 +368,9 @@ public final class RiskModel {
             CheckedOrders.CHECK_AGAIN,
             CheckedOrders.RELEASE,
             CheckedOrders.REPLACE,
-            CheckedOrders.RELEASE_REPLACEMENT, CheckedOrders.RECORD_REFUSAL, DecisionRows.DELETE_ARCHIVED,
+            CheckedOrders.RELEASE_REPLACEMENT,
+            CheckedOrders.RECORD_REFUSAL,
+            DecisionRows.DELETE_ARCHIVED,
             AllowanceProcessors.REPORT,
             AllowanceProcessors.COMMAND,
             BookControlProcessor.CHANGE_BOOK,

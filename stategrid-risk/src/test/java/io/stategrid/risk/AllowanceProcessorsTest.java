@@ -200,7 +200,8 @@ class AllowanceProcessorsTest extends BookFixture {
             LimitChange.NO_LIMIT,
             LimitChange.NO_LIMIT,
             BookControlProcessor.Verification.UNCHANGED,
-            LongLists.encodeList(List.of(INSTRUMENT, 100L)), ""));
+            LongLists.encodeList(List.of(INSTRUMENT, 100L)),
+            ""));
     applyMark(4, 2);
     assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", 51, 4).status());
     balance.observePositionLimits(1);
@@ -226,7 +227,8 @@ class AllowanceProcessorsTest extends BookFixture {
 
   private OrderCheck reserveCheckedOrder(String orderId, long quantity, long price) {
     return book.update(
-        CheckedOrders.RESERVE, new CheckedOrders.Request(INSTRUMENT, quantity, price, orderId, 1, ""));
+        CheckedOrders.RESERVE,
+        new CheckedOrders.Request(INSTRUMENT, quantity, price, orderId, 1, ""));
   }
 
   private void acceptOrder(String orderId, long quantity) {

@@ -1,16 +1,16 @@
 package io.stategrid.risk;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-
 
 import io.stategrid.risk.Decision.Kind;
 import io.stategrid.risk.DecisionLog.Batch;
 import io.stategrid.risk.DecisionLog.Cursor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The records of a book whose first one is the creation of its limit of 100. */
 class DecisionLogTest {
@@ -39,15 +39,25 @@ class DecisionLogTest {
     Decision refusal = log.readBatch(BOOK, Cursor.START, 10).decisions().get(1L);
     assertEquals(
         List.of(Kind.ORDER, RiskStatus.LIMIT_EXCEEDED, "trader", "a", 2L, 102L, 100L),
-        List.of(refusal.kind(), refusal.status(), refusal.caller(), refusal.subject(), refusal.markPrice(), refusal.worstNetAmount(), refusal.netLimit()));
+        List.of(
+            refusal.kind(),
+            refusal.status(),
+            refusal.caller(),
+            refusal.subject(),
+            refusal.markPrice(),
+            refusal.worstNetAmount(),
+            refusal.netLimit()));
   }
 
   @Test
   void recordsOnlyHaltsThatChangeTheBook() {
-    List.of(true, true, false).forEach(isHalted -> book.update(RiskModel.SET_HALTED, new HaltArguments(isHalted)));
+    List.of(true, true, false)
+        .forEach(isHalted -> book.update(RiskModel.SET_HALTED, new HaltArguments(isHalted)));
     assertEquals(
         List.of(Kind.LIMIT_CHANGE, Kind.HALT, Kind.RESUMPTION),
-        log.readBatch(BOOK, Cursor.START, 10).decisions().values().stream().map(Decision::kind).toList());
+        log.readBatch(BOOK, Cursor.START, 10).decisions().values().stream()
+            .map(Decision::kind)
+            .toList());
   }
 
   @Test
@@ -60,7 +70,10 @@ class DecisionLogTest {
     assertEquals(1, batch.firstNumber());
     assertEquals(Set.of(2L), batch.decisions().keySet());
 
-    book.putRecord(DecisionRows.HEAD_TABLE, DecisionRows.HEAD_KEY, new DecisionRows.Head(DecisionRows.MAX_COUNT + 2, 0, 0));
+    book.putRecord(
+        DecisionRows.HEAD_TABLE,
+        DecisionRows.HEAD_KEY,
+        new DecisionRows.Head(DecisionRows.MAX_COUNT + 2, 0, 0));
     setLimit(3);
     assertNull(book.getRecord(DecisionRows.TABLE, 2L));
   }
@@ -77,7 +90,8 @@ class DecisionLogTest {
 
     Batch batch = log.readBatch(BOOK, cursor, 10);
     assertEquals(1, batch.firstNumber());
-    assertEquals(List.of("net=0.0003 "), batch.decisions().values().stream().map(Decision::detail).toList());
+    assertEquals(
+        List.of("net=0.0003 "), batch.decisions().values().stream().map(Decision::detail).toList());
     log.deleteArchived(BOOK, batch.end());
     assertNull(book.getRecord(DecisionRows.TABLE, 1L));
   }
@@ -87,6 +101,8 @@ class DecisionLogTest {
   }
 
   private RiskStatus reserveOrder(long quantity) {
-    return book.update(CheckedOrders.RESERVE, new CheckedOrders.Request(7, quantity, 1, "a", 1, "trader")).status();
+    return book.update(
+            CheckedOrders.RESERVE, new CheckedOrders.Request(7, quantity, 1, "a", 1, "trader"))
+        .status();
   }
 }

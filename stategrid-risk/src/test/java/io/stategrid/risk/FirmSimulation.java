@@ -121,7 +121,8 @@ final class FirmSimulation implements AutoCloseable {
     SimulatedCaller operator = startCaller(operatorProcess, this::runOperator);
     // One large fill can leave the allowances so little headroom that they accept few orders.
     for (int index = 0;
-        index < faultCount || (hasAllowances && localCount <= MIN_LOCAL_COUNT && index < 4 * faultCount);
+        index < faultCount
+            || (hasAllowances && localCount <= MIN_LOCAL_COUNT && index < 4 * faultCount);
         index++) {
       injectFault(index, cluster.getProcesses().get(1 + random.nextInt(PROCESS_COUNT - 1)));
       cluster.runFor(Duration.ofMillis(200));

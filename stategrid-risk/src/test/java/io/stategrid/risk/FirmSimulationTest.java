@@ -46,7 +46,9 @@ class FirmSimulationTest {
   void allowancesKeepLimitsAndHaltsAndLeakNothingThroughFaults(long seed) {
     try (FirmSimulation simulation = new FirmSimulation(seed, true, grid -> grid)) {
       assertTrue(simulation.runFaults(FAULT_COUNT).containsKey(RiskStatus.LIMIT_EXCEEDED));
-      assertTrue(simulation.getLocalCount() > FirmSimulation.MIN_LOCAL_COUNT, "localCount=" + simulation.getLocalCount());
+      assertTrue(
+          simulation.getLocalCount() > FirmSimulation.MIN_LOCAL_COUNT,
+          "localCount=" + simulation.getLocalCount());
     }
   }
 

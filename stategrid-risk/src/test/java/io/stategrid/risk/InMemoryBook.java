@@ -1,13 +1,9 @@
 package io.stategrid.risk;
-import io.stategrid.GridConfig;
-import java.nio.file.Path;
-
-import java.util.stream.Stream;
-
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.GridConfig;
 import io.stategrid.Limits;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
@@ -20,6 +16,7 @@ import io.stategrid.UpdateResult;
 import io.stategrid.Value;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs processors on the rows of one routing key, and keeps their writes unless they fail. */
 final class InMemoryBook implements ProcessorContext {

@@ -209,7 +209,8 @@ class OrderCheckerTest extends FirmFixture {
               boolean isReserved =
                   controls.getUsage(RiskScope.ofBook(1)).worstCases().longAmount() > 0;
               if (isReserved && visibleTimeNs[0] == Long.MAX_VALUE) {
-                grid.update(CheckedOrders.RESERVE, 2, new CheckedOrders.Request(createOrder(40), 1, ""))
+                grid.update(
+                        CheckedOrders.RESERVE, 2, new CheckedOrders.Request(createOrder(40), 1, ""))
                     .getValueOrThrow();
                 if (isAfterHierarchyChange) {
                   timer.parkThread(1_000_000_000);

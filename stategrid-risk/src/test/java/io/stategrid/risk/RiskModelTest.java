@@ -177,7 +177,8 @@ class RiskModelTest {
     Duration week = Duration.ofDays(7);
     assertEquals(
         List.of(
-            retention, retention, retention, retention, week, week, week, week, week, week, week, week),
+            retention, retention, retention, retention, week, week, week, week, week, week, week,
+            week),
         config.getTables().stream()
             .map(table -> table.getRetention())
             .filter(Objects::nonNull)

@@ -1,6 +1,4 @@
 package io.stategrid.risk;
-import java.util.stream.LongStream;
-
 
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.HALTED;
@@ -16,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +83,8 @@ class TryReserveTest extends FirmFixture {
 
   @Test
   void recordsBurstWithLongestIdsInManyInstruments() throws InterruptedException {
-    LongStream.range(100, 160).forEach(id -> grid.updateAsync(RiskModel.MARK, 1, new MarkArguments(id, 1, 1)).join());
+    LongStream.range(100, 160)
+        .forEach(id -> grid.updateAsync(RiskModel.MARK, 1, new MarkArguments(id, 1, 1)).join());
     for (int index = 0; index < 1000; ) {
       String orderId = "%200d".formatted(index);
       if (checker.tryReserve(1, 100 + index % 60, 1, 1 + index / 60, orderId) == APPLIED) {
@@ -94,7 +94,8 @@ class TryReserveTest extends FirmFixture {
       }
     }
     checker.awaitRecords(1);
-    assertEquals(1001, new AllowanceControls(grid).listAllowances(1).get(allowanceId).recordedOrderCount());
+    assertEquals(
+        1001, new AllowanceControls(grid).listAllowances(1).get(allowanceId).recordedOrderCount());
   }
 
   @Test
@@ -132,6 +133,11 @@ class TryReserveTest extends FirmFixture {
     long quantity = future.encodeQuantity(new BigDecimal("0.5"));
     assertThrows(
         IllegalArgumentException.class, () -> checker.tryReserve(1, future.id(), 1, price, "a"));
+    assertThrows(
+        IllegalArgumentException.class, () -> new LimitChange().setPositionLimit(future.id(), 1));
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> OrderReport.builder(ReportType.TRADE, future.id(), true));
     waitUntil(() -> checker.tryReserveEncoded(1, future, quantity, price / 2, "a") == APPLIED);
     checker.awaitRecords(1);
     assertEquals(

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compiles the README's example, and runs it in two processes as the README describes. */
+/** Compiles the README's examples, and runs them as the README describes. */
 class ReadmeExampleTest {
   @Test
   @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -61,9 +61,30 @@ class ReadmeExampleTest {
     }
   }
 
-  private static Process startExample(Path directory, String hostName, String address)
-      throws IOException {
-    return TestProcesses.createJvm("Example.java", hostName, address)
+  @Test
+  @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void acceptsOrderLocallyAndRefusesOneAfterHalt(@TempDir Path directory) throws Exception {
+    Matcher example =
+        DocumentationExamplesTest.JAVA_BLOCK.matcher(Files.readString(Path.of("..", "README.md")));
+    assertTrue(example.find() && example.find());
+    String seed = "127.0.0.1:" + TestProcesses.findFreeAddresses(1).getFirst().getPort();
+    Files.writeString(
+        directory.resolve("Example.java"), example.group(1).replace("127.0.0.1:7401", seed));
+    Process process = startExample(directory);
+    try {
+      GridAdmin.createCluster(
+          GridConfig.builder().setDataDirectory(directory).set("seeds", seed).build());
+      assertEquals(
+          "OrderDecision[status=HALTED, scope=firm, detail=kill switch]",
+          process.inputReader().readLine());
+      assertEquals(0, process.waitFor());
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static Process startExample(Path directory, String... arguments) throws IOException {
+    return TestProcesses.createJvm("Example.java", (Object[]) arguments)
         .directory(directory.toFile())
         .start();
   }

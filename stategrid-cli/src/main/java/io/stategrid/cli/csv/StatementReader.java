@@ -155,7 +155,8 @@ public final class StatementReader {
     long book = readBook(record);
     Instrument instrument = readInstrument(record);
     OrderReport.Builder report =
-        OrderReport.builder(type, instrument.id(), PositionCheck.readIsBuy(layout, fields, record));
+        OrderReport.builderForEncodedNumbers(
+            type, instrument.id(), PositionCheck.readIsBuy(layout, fields, record));
     boolean isOrder = type == ReportType.STATUS;
     String orderId =
         isOrder ? readText(record, Column.ORDER_ID) : layout.getField(record, Column.ORDER_ID);

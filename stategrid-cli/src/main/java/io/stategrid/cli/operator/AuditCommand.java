@@ -1,45 +1,44 @@
 package io.stategrid.cli.operator;
-import java.util.ArrayList;
-import io.stategrid.risk.BookLimit;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
-import io.stategrid.risk.DecisionLog;
-import java.time.Duration;
-import io.stategrid.internal.node.EmbeddedGrid;
-import io.stategrid.risk.Firm;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
+
 import io.stategrid.Grid;
 import io.stategrid.GridException;
-import java.util.HashMap;
+import io.stategrid.internal.node.EmbeddedGrid;
+import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.DecisionLog;
+import io.stategrid.risk.DecisionLog.Batch;
+import io.stategrid.risk.DecisionLog.Cursor;
+import io.stategrid.risk.Firm;
+import io.stategrid.risk.NameEntry;
+import io.stategrid.risk.Registry;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import io.stategrid.risk.NameEntry;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import java.io.PrintWriter;
 import java.util.Queue;
-import io.stategrid.risk.Registry;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
-
-
-import io.stategrid.risk.DecisionLog.Batch;
-import io.stategrid.risk.DecisionLog.Cursor;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code stategrid audit}. */
 @Command(
     name = "audit",
     description =
-        "Moves the records of orders, limit changes and halts to JSON Lines files, each exactly once,"
-            + " until it is stopped. Run one for each cluster.")
+        "Moves the records of orders, limit changes and halts to JSON Lines files, each exactly"
+            + " once, until it is stopped. Run one for each cluster.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class AuditCommand extends ClusterCommand {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -56,7 +55,8 @@ public final class AuditCommand extends ClusterCommand {
 
   @Option(
       names = "--once",
-      description = "Exits once it has caught up; with 1 if records were dropped or are unavailable.")
+      description =
+          "Exits once it has caught up; with 1 if records were dropped or are unavailable.")
   boolean isOnce;
 
   private final Set<Integer> failedPartitionIds = new ConcurrentSkipListSet<>();
@@ -70,7 +70,8 @@ public final class AuditCommand extends ClusterCommand {
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection();
-        DecisionArchive openArchive = new DecisionArchive(directory, connection.fetchView().clusterId())) {
+        DecisionArchive openArchive =
+            new DecisionArchive(directory, connection.fetchView().clusterId())) {
       archive = openArchive;
       EmbeddedGrid member = connection.startMember(BookLimit.TABLE, NameEntry.TABLE);
       connection.awaitAdmission(member);
@@ -88,7 +89,10 @@ public final class AuditCommand extends ClusterCommand {
           routingKeys = archiveRound(routingKeys, output);
         } while (!routingKeys.isEmpty() && (isOnce || System.nanoTime() < deadlineNs));
         if (!previousIds.containsAll(failedPartitionIds)) {
-          output.println("The records in partitionIds=" + failedPartitionIds + " are unavailable, and stay there.");
+          output.println(
+              "The records in partitionIds="
+                  + failedPartitionIds
+                  + " are unavailable, and stay there.");
         }
         if (isOnce) {
           output.printf("Archived %d records.%n", archivedCount);
@@ -124,7 +128,9 @@ public final class AuditCommand extends ClusterCommand {
     List<String> lines = new ArrayList<>();
     Map<Long, Cursor> cursors = new HashMap<>();
     Iterator<Part> parts =
-        mapConcurrently(routingKeys, key -> callPartition(grid.getPartitionId(key), () -> readPart(key))).iterator();
+        mapConcurrently(
+                routingKeys, key -> callPartition(grid.getPartitionId(key), () -> readPart(key)))
+            .iterator();
     while (parts.hasNext()) {
       Part part = parts.next();
       Batch batch = part.batch();
@@ -157,7 +163,8 @@ public final class AuditCommand extends ClusterCommand {
     if (missingCount > 0) {
       droppedCount += missingCount;
       output.printf(
-          "Gap: routingKey=%d had dropped %d records, or another archive has them.%n", part.routingKey(), missingCount);
+          "Gap: routingKey=%d had dropped %d records, or another archive has them.%n",
+          part.routingKey(), missingCount);
     }
   }
 
@@ -190,7 +197,8 @@ public final class AuditCommand extends ClusterCommand {
     }
   }
 
-  private static <T, R> Stream<R> mapConcurrently(Collection<T> items, Function<T, Optional<R>> mapper) {
+  private static <T, R> Stream<R> mapConcurrently(
+      Collection<T> items, Function<T, Optional<R>> mapper) {
     return items.stream()
         .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALL_COUNT, mapper))
         .flatMap(Optional::stream);

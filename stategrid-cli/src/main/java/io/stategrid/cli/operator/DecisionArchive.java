@@ -1,31 +1,31 @@
 package io.stategrid.cli.operator;
-import java.nio.file.DirectoryStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Properties;
-import java.io.Reader;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.io.Writer;
-import java.time.ZoneOffset;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedWriter;
-import java.util.stream.StreamSupport;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.channels.Channels;
-
 import io.stategrid.risk.DecisionLog.Cursor;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.StreamSupport;
 
 /**
  * A directory with one JSON Lines file for each UTC day of archiving. Its checkpoint holds the
- * cursors, and the length of the current file at which they are exact. Lines beyond that length were
- * written before a crash, and the grid still has their records, so they are removed.
+ * cursors, and the length of the current file at which they are exact. Lines beyond that length
+ * were written before a crash, and the grid still has their records, so they are removed.
  */
 final class DecisionArchive implements AutoCloseable {
   private static final String FILE_PATTERN = "decisions-*.jsonl";
@@ -39,7 +39,9 @@ final class DecisionArchive implements AutoCloseable {
   /** Creates the directory if necessary, and undoes an append that a crash has interrupted. */
   DecisionArchive(Path directory, long clusterId) throws IOException {
     this.directory = Files.createDirectories(directory);
-    lockFile = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockFile =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (lockFile.tryLock() == null) {
         throw new OverlappingFileLockException();
@@ -48,7 +50,8 @@ final class DecisionArchive implements AutoCloseable {
     } catch (IOException | RuntimeException exception) {
       lockFile.close();
       if (exception instanceof OverlappingFileLockException) {
-        throw new IllegalArgumentException("another 'stategrid audit' writes to " + directory, exception);
+        throw new IllegalArgumentException(
+            "another 'stategrid audit' writes to " + directory, exception);
       }
       throw exception;
     }
@@ -77,7 +80,8 @@ final class DecisionArchive implements AutoCloseable {
   void appendLines(List<String> lines, Map<Long, Cursor> cursors) throws IOException {
     String name = FILE_PATTERN.replace("*", LocalDate.now(ZoneOffset.UTC).toString());
     try (FileChannel file =
-        FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        FileChannel.open(
+            directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       if (!name.equals(checkpoint.getProperty("file")) || file.size() != getFileLength()) {
         saveCheckpoint(name, file.size());
       }
@@ -88,7 +92,8 @@ final class DecisionArchive implements AutoCloseable {
       writer.flush();
       file.force(true);
       cursors.forEach((routingKey, cursor) ->
-          checkpoint.setProperty(CURSOR_PREFIX + routingKey, cursor.lossEpoch() + " " + cursor.number()));
+          checkpoint.setProperty(
+              CURSOR_PREFIX + routingKey, cursor.lossEpoch() + " " + cursor.number()));
       saveCheckpoint(name, file.size());
     }
   }
@@ -110,7 +115,8 @@ final class DecisionArchive implements AutoCloseable {
     }
     if (!checkpoint.computeIfAbsent("cluster", _ -> clusterId).equals(clusterId)) {
       throw new IllegalArgumentException(
-          directory + " archives another cluster, whose records have other numbers; use a new directory");
+          directory
+              + " archives another cluster, whose records have other numbers; use a new directory");
     }
     Path current = directory.resolve(checkpoint.getProperty("file", ""));
     if (Files.isRegularFile(current)) {
@@ -128,8 +134,12 @@ final class DecisionArchive implements AutoCloseable {
     Path temporary = directory.resolve(CHECKPOINT_NAME + ".new");
     try (FileChannel file =
         FileChannel.open(
-            temporary, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE)) {
-      checkpoint.store(Channels.newWriter(file, UTF_8), "Written by 'stategrid audit'. Do not edit.");
+            temporary,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
+      checkpoint.store(
+          Channels.newWriter(file, UTF_8), "Written by 'stategrid audit'. Do not edit.");
       file.force(true);
     }
     Files.move(temporary, directory.resolve(CHECKPOINT_NAME), StandardCopyOption.ATOMIC_MOVE);

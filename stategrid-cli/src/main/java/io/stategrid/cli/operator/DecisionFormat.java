@@ -1,22 +1,22 @@
 package io.stategrid.cli.operator;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
+
+import io.stategrid.cli.query.RowWriter;
 import io.stategrid.risk.Decision;
 import io.stategrid.risk.DecisionLog;
 import io.stategrid.risk.Firm;
-import java.time.Instant;
 import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.stategrid.risk.Registry;
-import io.stategrid.risk.RiskModel;
-import java.math.RoundingMode;
-import io.stategrid.cli.query.RowWriter;
-
+import java.util.stream.Collectors;
 
 /** Formats decision records as JSON objects, with names and decimal numbers. */
 final class DecisionFormat {
@@ -31,7 +31,6 @@ final class DecisionFormat {
     String line = formatFields(createFields(routingKey, 0));
     return line.substring(0, line.length() - "0}".length());
   }
-
 
   /** Returns one line for each record and for each run of missing ones, in order. */
   List<String> formatBatch(long routingKey, DecisionLog.Batch batch) {

@@ -1,38 +1,38 @@
 package io.stategrid.cli.operator;
-import java.util.ArrayList;
-import java.io.BufferedReader;
-import java.util.stream.Collectors;
-import io.stategrid.risk.DecisionLog;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.core.io.JsonStringEncoder;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.stategrid.risk.RiskScope;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.stategrid.Table;
-import java.io.UncheckedIOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import tools.jackson.databind.DeserializationFeature;
-
+import io.stategrid.Table;
+import io.stategrid.risk.DecisionLog;
+import io.stategrid.risk.RiskScope;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code stategrid explain}. */
 @Command(
     name = "explain",
     description =
-        "Shows who checked an order and when, the outcome, and the limit, exposure and mark that the"
-            + " check saw. Exits with 1 if it finds no record.")
+        "Shows who checked an order and when, the outcome, and the limit, exposure and mark that"
+            + " the check saw. Exits with 1 if it finds no record.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ExplainCommand extends ControlCommand {
   private static final int BATCH_LENGTH = 10_000;
@@ -40,10 +40,16 @@ public final class ExplainCommand extends ControlCommand {
   @Parameters(index = "0", paramLabel = "BOOK", description = "A name or an id.")
   String bookText;
 
-  @Parameters(index = "1", paramLabel = "ORDER", description = "Its id in the book, or a gateway's first ClOrdID.")
+  @Parameters(
+      index = "1",
+      paramLabel = "ORDER",
+      description = "Its id in the book, or a gateway's first ClOrdID.")
   String orderId;
 
-  @Option(names = "--archive", paramLabel = "DIRECTORY", description = "Also searches what 'stategrid audit' has moved there.")
+  @Option(
+      names = "--archive",
+      paramLabel = "DIRECTORY",
+      description = "Also searches what 'stategrid audit' has moved there.")
   @Nullable Path archiveDirectory;
 
   @Option(names = "--json", description = "Prints the records as the archive has them.")
@@ -65,21 +71,32 @@ public final class ExplainCommand extends ControlCommand {
     do {
       batch = log.readBatch(book, cursor, BATCH_LENGTH);
       cursor = batch.end();
-      batch.decisions().forEach((number, decision) -> {
-        if (decision.kind().isOrder() && matchesOrder(decision.subject())) {
-          gridLines.add(format.formatDecision(book, number, decision));
-        }
-      });
+      batch
+          .decisions()
+          .forEach((number, decision) -> {
+            if (decision.kind().isOrder() && matchesOrder(decision.subject())) {
+              gridLines.add(format.formatDecision(book, number, decision));
+            }
+          });
     } while (batch.hasMore());
     // The archive is read second, so a record that moves meanwhile is found at least once.
     Set<String> lines = new LinkedHashSet<>(searchArchive(format.formatPrefix(book)));
     lines.addAll(gridLines);
-    lines.forEach(line -> session.output().println(isJson ? line : describeRecord(parseLine(line))));
+    lines.forEach(
+        line -> session.output().println(isJson ? line : describeRecord(parseLine(line))));
     if (!isJson && lines.isEmpty()) {
-      session.output().printf("%s has no record of order=%s.%n", session.formatScope(RiskScope.ofBook(book)), orderId);
+      session
+          .output()
+          .printf(
+              "%s has no record of order=%s.%n",
+              session.formatScope(RiskScope.ofBook(book)), orderId);
     }
     if (!isJson && archiveDirectory == null && batch.archivedCount() > 0) {
-      session.output().printf("%d records of this book are archived; search them with --archive.%n", batch.archivedCount());
+      session
+          .output()
+          .printf(
+              "%d records of this book are archived; search them with --archive.%n",
+              batch.archivedCount());
     }
     return lines.isEmpty() ? EXIT_NEGATIVE : 0;
   }
@@ -92,9 +109,13 @@ public final class ExplainCommand extends ControlCommand {
     String encodedId = new String(JsonStringEncoder.getInstance().quoteAsCharArray(orderId)) + '"';
     List<String> lines = new ArrayList<>();
     try {
-      for (Path file : archiveDirectory == null ? List.<Path>of() : DecisionArchive.listFiles(archiveDirectory)) {
+      for (Path file :
+          archiveDirectory == null
+              ? List.<Path>of()
+              : DecisionArchive.listFiles(archiveDirectory)) {
         // A running archiver may have written a part of the last line, and of its last character.
-        try (BufferedReader reader = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
+        try (BufferedReader reader =
+            new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
           reader
               .lines()
               .filter(line -> line.startsWith(linePrefix) && line.contains(encodedId))
@@ -117,7 +138,10 @@ public final class ExplainCommand extends ControlCommand {
   }
 
   private static JsonNode parseLine(String line) {
-    return JsonMapper.shared().reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(line);
+    return JsonMapper.shared()
+        .reader()
+        .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .readTree(line);
   }
 
   private static String describeRecord(JsonNode record) {
@@ -128,9 +152,13 @@ public final class ExplainCommand extends ControlCommand {
           case "replacement" -> isAccepted ? "replacement reserved" : "replacement refused";
           default -> isAccepted ? "reserved" : "refused";
         };
-    StringBuilder text = new StringBuilder(record.path("time").asString()).append(' ').append(outcome);
+    StringBuilder text =
+        new StringBuilder(record.path("time").asString()).append(' ').append(outcome);
     if (!isAccepted) {
-      text.append(" as ").append(record.path("status").asString()).append(" by ").append(record.path("scope").asString());
+      text.append(" as ")
+          .append(record.path("status").asString())
+          .append(" by ")
+          .append(record.path("scope").asString());
     }
     if (record.has("detail")) {
       text.append(": ").append(record.path("detail").asString());
@@ -147,7 +175,9 @@ public final class ExplainCommand extends ControlCommand {
     return Stream.of(names)
         .map(name -> {
           JsonNode value = record.path(name);
-          return name + "=" + (value.isNumber() ? value.decimalValue().toPlainString() : value.asString());
+          return name
+              + "="
+              + (value.isNumber() ? value.decimalValue().toPlainString() : value.asString());
         })
         .collect(Collectors.joining(" "));
   }

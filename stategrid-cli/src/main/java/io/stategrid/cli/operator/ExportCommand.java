@@ -46,11 +46,15 @@ public final class ExportCommand extends ClusterCommand {
     }
     List<Book> books = new ArrayList<>();
     PositionFile file;
+    ControlFile controls;
     try (ClusterConnection connection = openConnection();
         var _ = startStep("Reading the books")) {
       Grid grid =
           connection.joinCluster(
-              Stream.concat(Stream.of(StoredBooks.TABLES), Stream.of(PositionTerms.TABLE))
+              Stream.of(
+                      List.of(StoredBooks.TABLES), List.of(PositionTerms.TABLE), ControlFile.TABLES)
+                  .flatMap(List::stream)
+                  .distinct()
                   .toArray(Table<?>[]::new));
       Map<Integer, Optional<MarkClock>> clocks = new HashMap<>();
       StoredBooks.scanBooks(
@@ -71,12 +75,17 @@ public final class ExportCommand extends ClusterCommand {
             }
           });
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
+      List<Long> controlledBooks =
+          books.stream().filter(Book::hasOtherLimits).map(Book::getId).toList();
+      controls = controlledBooks.isEmpty() ? null : ControlFile.readCluster(grid, controlledBooks);
       if (clocks.containsValue(Optional.empty())) {
         output.println(
             "A partition ran no update, so marks of unknown age are exported as invalid.");
       }
     }
     try (var _ = startStep("Writing " + path)) {
+      // After a crash, the new positions must not have an earlier export's limits beside them.
+      Files.deleteIfExists(ControlFile.getPath(path));
       PositionWriter.writeFile(path, file);
     }
     output.println("Exported " + file.describeTotals());
@@ -91,12 +100,11 @@ public final class ExportCommand extends ClusterCommand {
               + " cluster refuses to import them without --drop-orders-and-executions.%n",
           incompleteCount);
     }
-    long controlledCount = books.stream().filter(Book::hasOtherLimits).count();
-    if (controlledCount > 0) {
+    if (controls != null) {
+      controls.writeFile(path);
       output.printf(
-          "%d books have a parent, limits or halts that a position file cannot hold; see 'stategrid"
-              + " limits'. An import halts them in a cluster where they have none.%n",
-          controlledCount);
+          "The hierarchy and the other limits and halts are in %s. Keep it beside the file.%n",
+          ControlFile.getPath(path));
     }
     return 0;
   }

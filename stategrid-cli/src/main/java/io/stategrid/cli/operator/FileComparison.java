@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +60,7 @@ final class FileComparison {
   private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final List<Long> booksToHalt = new ArrayList<>();
+  private final Set<Long> alreadyHaltedBooks = new HashSet<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
   private final Set<Long> omittedBookIds = new TreeSet<>();
   private final Set<Long> booksWithOrders = new TreeSet<>();
@@ -182,6 +184,16 @@ final class FileComparison {
     return booksLosingOrders.contains(book) || booksLosingLimits.contains(book);
   }
 
+  /** Returns whether the import halts the book, and for no other cause than its other limits. */
+  boolean isHaltedOnlyForLimits(long book) {
+    return !booksLosingOrders.contains(book) && !alreadyHaltedBooks.contains(book);
+  }
+
+  /** Returns the books whose parent, other limits or halts the cluster lacks. */
+  Set<Long> getBooksLosingLimits() {
+    return booksLosingLimits;
+  }
+
   void printResult(PrintWriter output) {
     if (differenceCount > 0) {
       output.printf("%d values in the cluster differ from the file:%n", differenceCount);
@@ -213,12 +225,7 @@ final class FileComparison {
     if (!hasObstacles()) {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
-      if (!booksLosingLimits.isEmpty()) {
-        output.printf(
-            "These books are halted, because this cluster lacks their parent, other limits or"
-                + " halts: %s. Set those again, and run 'stategrid reconcile --clear-halt'.%n",
-            formatNames(registry, booksLosingLimits));
-      }
+
       if (openOrderCount > 0) {
         output.printf(
             "%d open orders stay reserved in the books %s. To close those that have ended, see"
@@ -340,6 +347,8 @@ final class FileComparison {
             location, "halted", state.halted() || needsHalt(stored.id), storedState.halted());
       } else if (!storedState.halted()) {
         booksToHalt.add(stored.id);
+      } else {
+        alreadyHaltedBooks.add(stored.id);
       }
       compareValue(
           location,

@@ -10,10 +10,13 @@ import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.risk.BookLoad;
+import io.stategrid.risk.Halt;
 import io.stategrid.risk.ImportState;
 import io.stategrid.risk.ImportStep;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskScope;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -24,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -121,8 +126,10 @@ public final class ImportCommand extends ClusterCommand {
   @Nullable BigDecimal totalLimit;
 
   private Instant asOf;
+  private @Nullable ControlFile controlFile;
   private Duration executionRetention;
   private OmittedBooks omittedBooks;
+  private List<Long> booksHaltedByCutoff = List.of();
   private String printedSummary = "";
 
   @Override
@@ -133,6 +140,7 @@ public final class ImportCommand extends ClusterCommand {
     try (var _ = startStep("Reading " + path)) {
       source = new ImportSource(path, format, file -> checkFile(file, output));
     }
+    controlFile = ControlFile.findFile(path);
     if (csv.isDryRun) {
       source.checkValidity();
       return 0;
@@ -328,6 +336,7 @@ public final class ImportCommand extends ClusterCommand {
               positionBooks,
               BookLoad.endReplacement(),
               result -> result.differingCount() > 0);
+      booksHaltedByCutoff = haltedBooks;
       output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
       if (!haltedBooks.isEmpty()) {
         output.printf(
@@ -336,7 +345,34 @@ public final class ImportCommand extends ClusterCommand {
             FileComparison.formatNames(new Registry(grid), haltedBooks));
       }
     }
+    if (!comparison.getBooksLosingLimits().isEmpty()) {
+      grid = connection.joinCluster(ControlFile.TABLES.toArray(Table<?>[]::new));
+      restoreControls(grid, comparison, !wasComplete, output);
+    }
     return completeImport(connection, grid, run, importName, output);
+  }
+
+  /** The books stay halted until they have all their limits. */
+  private void restoreControls(
+      Grid grid, FileComparison comparison, boolean mayRestore, PrintWriter output) {
+    Set<Long> haltedBooks = new TreeSet<>(comparison.getBooksLosingLimits());
+    if (controlFile != null && mayRestore) {
+      RiskControls controls = new RiskControls(grid);
+      for (long book : controlFile.restoreControls(grid, haltedBooks)) {
+        if (comparison.isHaltedOnlyForLimits(book) && !booksHaltedByCutoff.contains(book)) {
+          controls.resumeScope(RiskScope.ofBook(book), Halt.UNSPECIFIED_REASON);
+          haltedBooks.remove(book);
+        }
+      }
+      output.println(
+          "Set the hierarchy and the other limits and halts of " + ControlFile.getPath(path));
+    }
+    if (!haltedBooks.isEmpty()) {
+      output.printf(
+          "These books are halted, and had a parent, other limits or halts: %s. Check them with"
+              + " 'stategrid limits', and run 'stategrid reconcile --clear-halt'.%n",
+          FileComparison.formatNames(new Registry(grid), haltedBooks));
+    }
   }
 
   /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */

@@ -129,7 +129,7 @@ public final class SetLimitCommand extends ControlCommand {
           "--position",
           text.substring(index + 1),
           instrument.quantityDecimalPlaces(),
-          quantity -> change.setPositionLimit(instrument.id(), quantity));
+          quantity -> change.setEncodedPositionLimit(instrument, quantity));
     }
     return change
         .addBooks(addedBooks.stream().map(name -> registry.getBookId(name.strip())).toList())
@@ -147,7 +147,7 @@ public final class SetLimitCommand extends ControlCommand {
     return RiskScope.ofBook(book);
   }
 
-  private static boolean isId(String text) {
+  static boolean isId(String text) {
     return text.matches("-?(0|[1-9]\\d*)");
   }
 

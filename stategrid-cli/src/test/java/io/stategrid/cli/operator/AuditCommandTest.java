@@ -1,39 +1,40 @@
 package io.stategrid.cli.operator;
-import java.io.StringReader;
-import org.junit.jupiter.api.AfterEach;
-import io.stategrid.risk.AmountArguments;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.stategrid.risk.DecisionLog;
-import java.nio.file.Files;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.stategrid.Grid;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
+import io.stategrid.Outcome;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.DecisionLog;
 import io.stategrid.risk.LimitChange;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderChecker;
-import io.stategrid.Outcome;
-import java.nio.file.Path;
-import java.util.Properties;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The book EQ-1 of the desk Equities has a mark of 2 in instrument 7. */
 @Timeout(180)
@@ -53,7 +54,8 @@ class AuditCommandTest {
     book = new Registry(cluster.members.getMember(0)).registerBook("EQ-1");
     primaryIndex = cluster.members.findPrimaryIndex(book);
     grid = cluster.members.getMember((primaryIndex + 1) % 3);
-    grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1_000_000 * PRICE)).getValueOrThrow();
+    grid.update(RiskModel.CREATE_BOOK, book, new AmountArguments(1_000_000 * PRICE))
+        .getValueOrThrow();
     grid.update(RiskModel.MARK, book, new MarkArguments(7, PRICE, 0)).getValueOrThrow();
   }
 
@@ -79,16 +81,29 @@ class AuditCommandTest {
     LongStream.range(0, 1000).forEach(instrument -> manyLimits.setPositionLimit(instrument, 9));
     IntStream.range(0, 5).forEach(_ -> controls.changeLimits(RiskScope.ofBook(book), manyLimits));
 
-    cluster.runCommand("explain", "EQ-1", "small")
-        .assertMatches(0, "accepted from an allowance", "quantity=-3 price=1.5 caller=gateway-1", "mark=2 exposure=0 worst_net=20 net_limit=2000000");
+    cluster
+        .runCommand("explain", "EQ-1", "small")
+        .assertMatches(
+            0,
+            "accepted from an allowance",
+            "quantity=-3 price=1.5 caller=gateway-1",
+            "mark=2 exposure=0 worst_net=20 net_limit=2000000");
     cluster.runCommand("audit", archive, "--once").assertMatches(0, "Archived 12 records.");
     cluster.runCommand("explain", "EQ-1", "small").assertMatches(1, "search them with --archive");
-    cluster.runCommand("explain", "EQ-1", "large \"é\"", "--archive", archive)
-        .assertMatches(0, "Z reserved", "refused as LIMIT_EXCEEDED by desk=Equities: worstNet=1002 exceeds netLimit=1000");
+    cluster
+        .runCommand("explain", "EQ-1", "large \"é\"", "--archive", archive)
+        .assertMatches(
+            0,
+            "Z reserved",
+            "refused as LIMIT_EXCEEDED by desk=Equities: worstNet=1002 exceeds netLimit=1000");
     assertEquals(
         List.of("limit_change net=1000", "books_added EQ-1", "reduce_only_halt margin"),
         readRecords("").stream()
-            .map(record -> record.get("kind").asString() + " " + record.path("detail").asString("") + record.path("reason").asString(""))
+            .map(record ->
+                record.get("kind").asString()
+                    + " "
+                    + record.path("detail").asString("")
+                    + record.path("reason").asString(""))
             .toList());
     assertTrue(readRecords("EQ-1").getLast().get("detail").asString().endsWith("position=999=9"));
   }
@@ -106,20 +121,25 @@ class AuditCommandTest {
     reserveOrders(300, 400);
     try (DecisionArchive crashed = new DecisionArchive(archive, clusterId)) {
       DecisionLog.Batch batch = new DecisionLog(grid).readBatch(book, crashed.getCursor(book), 50);
-      crashed.appendLines(new DecisionFormat(new Registry(grid)).formatBatch(book, batch), Map.of(book, batch.end()));
+      crashed.appendLines(
+          new DecisionFormat(new Registry(grid)).formatBatch(book, batch),
+          Map.of(book, batch.end()));
     }
     Path file = DecisionArchive.listFiles(archive).getLast();
-    Files.writeString(file, "{\"book\":\"EQ-1\",\"number\":401}\n{\"book", StandardOpenOption.APPEND);
+    Files.writeString(
+        file, "{\"book\":\"EQ-1\",\"number\":401}\n{\"book", StandardOpenOption.APPEND);
 
     Thread archiver = Thread.ofPlatform().start(() -> cluster.runCommand("audit", archive));
     reserveOrders(400, 3000);
-    while (new DecisionLog(grid).readBatch(book, DecisionLog.Cursor.START, 1).archivedCount() < 500) {
+    while (new DecisionLog(grid).readBatch(book, DecisionLog.Cursor.START, 1).archivedCount()
+        < 500) {
       Thread.sleep(10);
     }
     cluster.runCommand("audit", archive, "--once").assertMatches(2, "another 'stategrid audit'");
     cluster.members.crash(primaryIndex);
     reserveOrders(3000, 3500);
-    while (new DecisionLog(grid).readBatch(book, DecisionLog.Cursor.START, 1).archivedCount() < 3501) {
+    while (new DecisionLog(grid).readBatch(book, DecisionLog.Cursor.START, 1).archivedCount()
+        < 3501) {
       Thread.sleep(10);
     }
     archiver.interrupt();
@@ -136,7 +156,9 @@ class AuditCommandTest {
 
   private void reserveOrders(int firstIndex, int endIndex) {
     IntStream.range(firstIndex, endIndex)
-        .mapToObj(index -> grid.updateAsync(RiskModel.RESERVE_ORDER, book, new OrderArguments(7, 1, PRICE, "o" + index)))
+        .mapToObj(index ->
+            grid.updateAsync(
+                RiskModel.RESERVE_ORDER, book, new OrderArguments(7, 1, PRICE, "o" + index)))
         .toList()
         .forEach(result -> assertEquals(Outcome.APPLIED, result.join().outcome()));
   }
@@ -146,6 +168,8 @@ class AuditCommandTest {
     for (Path file : DecisionArchive.listFiles(archive)) {
       Files.readAllLines(file).forEach(line -> records.add(JsonMapper.shared().readTree(line)));
     }
-    return records.stream().filter(record -> record.get("book").asString().equals(bookName)).toList();
+    return records.stream()
+        .filter(record -> record.get("book").asString().equals(bookName))
+        .toList();
   }
 }

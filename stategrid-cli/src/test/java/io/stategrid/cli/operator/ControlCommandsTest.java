@@ -13,7 +13,9 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +56,8 @@ class ControlCommandsTest {
       throws IOException {
     runCommand("set-limit --book PLAIN --create --net 5").assertMatches(0);
     Path export = directory.resolve("export.csv");
-    cluster.runCommand("export", export).assertMatches(0, "1 books have a parent");
+    cluster.runCommand("export", export).assertMatches(0, "export.csv.limits.json");
+    Files.delete(directory.resolve("export.csv.limits.json"));
     cluster.runCommand("import", export).assertMatches(0);
     runCommand("reconcile").assertMatches(0);
     try (OperatedCluster other = new OperatedCluster(directory)) {
@@ -65,6 +68,29 @@ class ControlCommandsTest {
       other.runCommand("reconcile", "--clear-halt", "--book=EQ-1").assertMatches(0);
       other.runCommand("import", export).assertMatches(0);
       other.runCommand("reconcile").assertMatches(0);
+    }
+  }
+
+  @Test
+  void importOfExportRestoresHierarchyLimitsAndHalts(@TempDir Path directory) throws IOException {
+    new Registry(cluster.members.getMember(0))
+        .registerInstrument(new Instrument("UNHELD", "", BigDecimal.TEN));
+    runCommand("set-limit --book EQ-1 --gross 9 --max-order 4 --collar 2.5% --position UNHELD=1.5")
+        .assertMatches(0);
+    runCommand("set-limit --book 7 --create --net 5").assertMatches(0);
+    runCommand("set-limit --firm --add-books 7 --gross 800").assertMatches(0);
+    runCommand("halt --book 7 --reason news").assertMatches(0);
+    runCommand("halt --desk Equities --reason margin --reduce-only").assertMatches(0);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    try (OperatedCluster other = new OperatedCluster(directory)) {
+      other.runCommand("import", export).assertMatches(0, "Set the hierarchy");
+      for (String scope : List.of("--firm", "--desk=Equities", "--book=EQ-1", "--book=7")) {
+        assertEquals(
+            cluster.runCommand("limits", scope).text().replaceAll("since \\S+", ""),
+            other.runCommand("limits", scope).text().replaceAll("since \\S+", ""));
+      }
+      other.runCommand("import", export).assertMatches(0);
     }
   }
 

@@ -290,6 +290,11 @@ public final class ProcessorRunner {
     invocation.trimPools();
   }
 
+  public boolean ignoresMemoryLimit(int processorId) {
+    Registration<?, ?> registration = registrationsById.get(processorId);
+    return registration != null && registration.processor.ignoresMemoryLimit();
+  }
+
   public CallWatchdog getWatchdog() {
     return watchdog;
   }

@@ -47,15 +47,16 @@ public final class GrowthGate {
     }
   }
 
+  public boolean hasFullOwner() {
+    return !fullOwners.isEmpty();
+  }
+
   /**
    * Returns why the finished {@code entry} must not be applied to {@code rows}, a replica of {@code
    * set}, or null if it may be.
    */
   public @Nullable String findRefusal(DirectBuffer entry, ReplicaRows rows, ReplicaSet set) {
-    return fullOwners.isEmpty() ? null : checkGrowth(entry, rows, set);
-  }
 
-  private @Nullable String checkGrowth(DirectBuffer entry, ReplicaRows rows, ReplicaSet set) {
     long copyGrowthBytes = 0;
     long replicaGrowthBytes = 0;
     for (int record = LogEntry.getWritesOffset(entry, 0); record < LogEntry.getLength(entry, 0); ) {

@@ -195,7 +195,10 @@ final class RequestServer {
           context.increment(Counter.REQUESTS_DROPPED);
           return true;
         }
-        String refusal = growthGate.findRefusal(entry, rows, primary.getSet());
+        String refusal =
+            growthGate.hasFullOwner() && !runner.ignoresMemoryLimit(processorId)
+                ? growthGate.findRefusal(entry, rows, primary.getSet())
+                : null;
         if (refusal != null) {
           runner.writeFailure(entry, refusal);
         }

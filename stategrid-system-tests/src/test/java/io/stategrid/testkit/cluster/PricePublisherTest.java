@@ -60,7 +60,7 @@ class PricePublisherTest {
     int tickCount = 1_000_000;
     try (PricePublisher publisher = new PricePublisher(grid)) {
       for (int tick = 1; tick < tickCount; tick++) {
-        publisher.publishPrice(future.id(), tick, tick);
+        publisher.publishEncodedPrice(future, tick, tick);
         if (tick % 1000 == 0) {
           publisher.publishFxRate("EUR", BigDecimal.valueOf(tick, 5));
         }
@@ -68,8 +68,11 @@ class PricePublisherTest {
           cluster.crash(1);
         }
       }
-      publisher.publishPrice(future.id(), future.encodePrice(new BigDecimal("18000.5")), tickCount);
-      publisher.publishPrice(future.id(), 1, tickCount - 1);
+      publisher.publishEncodedPrice(
+          future, future.encodePrice(new BigDecimal("18000.5")), tickCount);
+      publisher.publishEncodedPrice(future, 1, tickCount - 1);
+      assertThrows(
+          IllegalArgumentException.class, () -> publisher.publishPrice(future.id(), 1, tickCount));
       publisher.publishFxRate("EUR", new BigDecimal("1.1"));
       assertTrue(publisher.awaitDelivery(TIMEOUT));
       books.forEach(book -> assertEquals(990_027_5000L, getExposure(book)));

@@ -44,6 +44,10 @@ class RowMemoryTest {
   private static final Processor<Batch, Blob> RUN_BATCH =
       Processor.of("run_batch", 1, Batch.class, Blob.class, RowMemoryTest::runBatch);
 
+  private static final Processor<Batch, Blob> RUN_URGENT_BATCH =
+      Processor.of("run_urgent_batch", 1, Batch.class, Blob.class, RowMemoryTest::runBatch)
+          .withoutMemoryLimit();
+
   private final Map<SimulatedProcess, Long> limitsByProcess = new HashMap<>();
   private final Map<SimulatedProcess, Boolean> ownershipByProcess = new HashMap<>();
   private @Nullable SimulatedProcess privateCopyProcess;
@@ -56,6 +60,7 @@ class RowMemoryTest {
                   .addTable(UNCOPIED)
                   .addTable(EXPIRING)
                   .addProcessor(RUN_BATCH)
+                  .addProcessor(RUN_URGENT_BATCH)
                   .setOwnPartitions(ownershipByProcess.getOrDefault(process, true))
                   .setLocalCopy(
                       process.equals(privateCopyProcess) ? LocalCopy.PRIVATE : LocalCopy.SHARED)
@@ -83,6 +88,8 @@ class RowMemoryTest {
     assertRejected(put(UNCOPIED, 0, 1));
     assertRejected(put(COPIED, 0, ROW_LENGTH + 8));
     assertRejected(getClient().update(RUN_BATCH, 0, new Batch(0, 1, 0)));
+    assertEquals(
+        Outcome.APPLIED, getClient().update(RUN_URGENT_BATCH, 0, new Batch(0, 1, 0)).outcome());
     assertEquals(Outcome.APPLIED, getClient().update(RUN_BATCH, 0, new Batch(0, 0, 0)).outcome());
     assertEquals(Outcome.APPLIED, put(COPIED, 0, ROW_LENGTH).outcome());
     assertEquals(Outcome.APPLIED, put(COPIED, 0, ROW_LENGTH - 8).outcome());

@@ -172,7 +172,7 @@ public final class ReadEndpoint implements AutoCloseable {
         parts.length == 1 ? OptionalLong.empty() : OptionalLong.of(books.parseRoutingKey(parts[1]));
     TableQuery query = new TableQuery(table, routingKey, format, output);
     if (TableFilter.of(grid.getConfig()).isCopied(table.computeId())) {
-      query.scanCopy(grid, _ -> {});
+      query.scanCopy(grid);
     } else {
       cluster.scanReplicas(query);
     }

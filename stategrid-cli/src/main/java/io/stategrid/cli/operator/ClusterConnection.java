@@ -195,11 +195,6 @@ final class ClusterConnection implements AutoCloseable {
     return startMember(this::createOpenBuilder);
   }
 
-  /** Works as {@link #startEmptyMember} does, but declares and copies {@code table}. */
-  EmbeddedGrid startCopyingMember(Table<?> table) {
-    return startMember(catalog -> createOpenBuilder(catalog).addTable(table), table);
-  }
-
   /** Works as {@link #startEmptyMember} does, in a cluster that is being restored. */
   EmbeddedGrid startRestoringMember() {
     return startMember(this::createBuilder);

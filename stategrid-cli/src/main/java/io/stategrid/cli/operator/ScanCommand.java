@@ -42,13 +42,8 @@ public final class ScanCommand extends ClusterCommand {
     try (ClusterConnection connection = openConnection()) {
       Catalog catalog = connection.requestCatalog(null);
       TableDeclaration table = TableQuery.findTable(catalog, tableName);
-      // A copy gets one table of all partitions, and a snapshot all tables of one partition.
-      boolean usesCopy = table.isCopied() && routingKeyText == null;
-      EmbeddedGrid grid =
-          usesCopy
-              ? connection.awaitReady(
-                  connection.startCopyingMember(TableQuery.declareCopiedTable(table)))
-              : connection.startEmptyMember();
+      // Unlike a copy of the table, its snapshots hold only a few partitions at a time.
+      EmbeddedGrid grid = connection.startEmptyMember();
       connection.awaitAdmission(grid);
       OptionalLong routingKey =
           routingKeyText == null
@@ -67,11 +62,7 @@ public final class ScanCommand extends ClusterCommand {
               grid.getConfig().getPartitionCount(),
               "partitions");
       try {
-        if (usesCopy) {
-          query.scanCopy(grid, progress);
-        } else {
-          query.scanReplicas(grid, progress);
-        }
+        query.scanReplicas(grid, progress);
       } catch (PartitionReader.StallException e) {
         throw connection.diagnoseTimeout(
             "the scan is incomplete: " + e.getMessage(), id -> id == e.getPartitionId());

@@ -17,7 +17,6 @@ import io.stategrid.internal.store.RowRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -63,21 +62,9 @@ public final class TableQuery {
                         name, catalog.getTables().stream().map(TableDeclaration::name).toList())));
   }
 
-  /** Returns a table that a member can register in order to copy that of {@code declaration}. */
-  public static Table<OpaqueValue> declareCopiedTable(TableDeclaration declaration) {
-    Duration retention = declaration.retention();
-    return retention == null
-        ? Table.of(declaration.name(), OpaqueValue.class)
-        : Table.of(declaration.name(), OpaqueValue.class, retention);
-  }
-
-  /**
-   * Reads the copy of {@code grid}, which must include the table.
-   *
-   * @param progressListener takes the number of partitions that are done
-   */
-  public void scanCopy(Grid grid, LongConsumer progressListener) throws IOException {
-    Table<OpaqueValue> table = declareCopiedTable(declaration);
+  /** Reads the copy of {@code grid}, which must include the table. */
+  public void scanCopy(Grid grid) throws IOException {
+    Table<OpaqueValue> table = Table.of(declaration.name(), OpaqueValue.class);
     for (int partitionId : listPartitionIds(grid)) {
       ScanResult rows =
           routingKey.isPresent()
@@ -85,12 +72,15 @@ public final class TableQuery {
               : grid.scanPartition(partitionId, table);
       rows.forEachRow(
           table, (rowRoutingKey, row) -> writeRow(rowRoutingKey, RowBuffer.from(row).getData()));
-      progressListener.accept(partitionId + 1);
     }
     writer.finishRows();
   }
 
-  /** Reads the primaries' rows through {@code grid}, which must own no partitions. */
+  /**
+   * Reads the primaries' rows through {@code grid}, which must own no partitions.
+   *
+   * @param progressListener takes the number of partitions that are done
+   */
   public void scanReplicas(EmbeddedGrid grid, LongConsumer progressListener) throws IOException {
     PartitionReader.Handler handler =
         new PartitionReader.Handler() {

@@ -95,7 +95,7 @@ public final class LocalReader {
       locateRow(installed.copy, routingKey, data);
       // The clock waits for all earlier loads. After it, the proof overlaps the slot's cache miss.
       long nowNs = clock.getTimeNs();
-      installed.copy.rows.prefetchLocatedRow(data);
+      prefetchRow(installed.copy, data);
       if (readRows(installed, nowNs, STARTS_NOW, routingKey, data, NO_ROWS, 0, 0)) {
         return getStatus(data);
       }
@@ -133,7 +133,7 @@ public final class LocalReader {
     }
     long nowNs = clock.getTimeNs();
     for (Row<?> row : rows) {
-      installed.copy.rows.prefetchLocatedRow(getData(row));
+      prefetchRow(installed.copy, getData(row));
     }
     if (!readRows(installed, nowNs, startNs, routingKey, getData(rows[0]), rows, 1, rows.length)) {
       return ReadStatus.STALE;
@@ -151,6 +151,13 @@ public final class LocalReader {
     int partitionId = getPartitionId(routingKey);
     row.setViewId(copy.getViewId(partitionId));
     copy.rows.locateRow(copy.getViewWord(partitionId, CopyLayout.ROOT), routingKey, row);
+  }
+
+  /** After a stale read the next one is probably stale too, and must not wait for a slot (I23). */
+  static void prefetchRow(MappedCopy copy, RowData row) {
+    if (!row.isInvalid()) {
+      copy.rows.prefetchLocatedRow(row);
+    }
   }
 
   /**

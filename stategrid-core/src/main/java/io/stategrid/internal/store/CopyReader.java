@@ -10,6 +10,7 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -40,6 +41,9 @@ public final class CopyReader implements AutoCloseable {
   private static final AtomicLongFieldUpdater<CopyReader> MAPPED_LENGTH =
       AtomicLongFieldUpdater.newUpdater(CopyReader.class, "mappedLength");
 
+  private static final AtomicLong LAST_ID = new AtomicLong();
+
+  private final long id = LAST_ID.incrementAndGet();
   private final Mapping mapping;
   private final PoolMemory memory;
   private final CopyHeader header;
@@ -125,7 +129,12 @@ public final class CopyReader implements AutoCloseable {
    * then overlap the slot's cache miss.
    */
   public void locateRow(long root, long routingKey, RowData row) {
+    if (((row.slotReaderId ^ id) | (row.root ^ root) | (row.routingKey ^ routingKey)) == 0) {
+      return; // As after any pause, the read detects that the table has changed since.
+    }
     PoolMemory pool = memory;
+    row.slotReaderId = 0;
+    row.routingKey = routingKey;
     row.root = root;
     row.mappedLength = mappedLength;
     DirectLookup.locateRow(pool, pool.getAddress(root), routingKey, row);
@@ -135,8 +144,11 @@ public final class CopyReader implements AutoCloseable {
   /** Starts to load the slot and the queue of a {@link #locateRow}. It affects no result. */
   public void prefetchLocatedRow(RowData row) {
     PoolMemory pool = memory;
+    long slot = pool.getAddress(row.homeSlotOffset);
     row.consumeWord(
-        Segment.loadHomeLines(pool.getAddress(row.homeSlotOffset))
+        (row.slotReaderId == 0
+                ? Segment.loadHomeLines(slot)
+                : Slot.loadLines(slot, Segment.getStride(row.segment)))
             + UnsafeApi.getLong(PartitionRoot.getQueue(pool.getAddress(row.root))));
     Reference.reachabilityFence(this);
   }
@@ -157,8 +169,13 @@ public final class CopyReader implements AutoCloseable {
             ? DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion)
             : result == RowLookup.FOUND;
     if (hasAnswer && getUsedLength() <= row.mappedLength) {
+      if (result == RowLookup.NOT_FOUND && row.isPresent()) {
+        row.slotReaderId = id;
+      }
       return isOpen(base, root);
     }
+    row.slotReaderId = 0;
+    row.segment = 0; // The location may have moved past the home slot.
     return read(root, routingKey, row, readTimeNs, baseVersion, true);
   }
 

@@ -52,11 +52,13 @@ final class DirectLookup {
     for (; slot < end; slot += stride) {
       long header = Slot.getHeaderAcquire(slot);
       if (Slot.hasKeyWords(slot, routingKey, keyWord)) {
+        row.homeSlotOffset = slot - memory.getAddress(0);
         return tryCopySlot(memory, slot, header, stride, row, readTimeNs, baseVersion)
             && isTableUnchanged(memory, row);
       }
       if (header == Slot.EMPTY) {
         RowLookup.setUnwritten(row);
+        // Also after a remembered slot: the structure version rises before a removed row returns.
         return isTableUnchanged(memory, row)
             && PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
       }

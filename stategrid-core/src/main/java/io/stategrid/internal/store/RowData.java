@@ -46,6 +46,13 @@ public final class RowData {
   long structureVersion;
   long segment;
   long homeSlotOffset;
+  long routingKey;
+
+  /**
+   * If not 0, that reader has found this key at {@link #homeSlotOffset}, which then need not be the
+   * home slot.
+   */
+  long slotReaderId;
 
   @SuppressWarnings("UnusedVariable") // See consumeWord.
   private long consumedWord;
@@ -56,12 +63,14 @@ public final class RowData {
 
   public void setTableId(int tableId) {
     this.tableId = tableId;
+    slotReaderId = 0;
   }
 
   /** Selects a long key. */
   public void setKey(long key) {
     keyLength = 0;
     longKey = key;
+    slotReaderId = 0;
   }
 
   /** Selects a byte key: a copy of the first {@code length} (1 to 255) {@code bytes}. */
@@ -218,6 +227,7 @@ public final class RowData {
     Arrays.fill(keyBytes, length, paddedLength, (byte) 0);
     keyLength = length;
     longKey = 0;
+    slotReaderId = 0;
     return keyBytes;
   }
 

@@ -76,6 +76,31 @@ class CopyReaderTest {
   }
 
   @Test
+  void findsRowsThatHaveMovedToNewExtentBeforeRead() {
+    RowHistory growth = new RowHistory(1_000_000);
+    for (int round = 1; round <= 40; round++) {
+      growth.applyEntries(rows, appliedVersion + 1, appliedVersion += 300);
+      rows.promoteAll();
+      assertTrue(growth.checkRead(reader, root, growth.getKey(round), appliedVersion));
+    }
+  }
+
+  @Test
+  void discardsValueThatIsOverwrittenWhileItIsCopied() {
+    RowKey key = RowKey.ofLong(1);
+    memory.promoteReleased(Long.MAX_VALUE);
+    rows.apply(key.routingKey(), encodeRecord(key, ++appliedVersion, 48), 0, appliedVersion, 1);
+    RowData row = new RowData();
+    assertTrue(reader.read(root, key.routingKey(), key.selectIn(row), 1, 0)); // Maps the extents.
+    readerProcess.setPreemptionHandler(() ->
+        rows.apply(
+            key.routingKey(), encodeRecord(key, ++appliedVersion, 48), 0, appliedVersion, 1));
+
+    assertTrue(reader.read(root, key.routingKey(), key.selectIn(row), 1, 0));
+    assertEquals(48, TestRows.checkValue(key, row));
+  }
+
+  @Test
   void readsRootAndTablesInExtentsThatItHasNotMapped() {
     applyEntries(3000);
     CopyRows laterRows = new CopyRows(memory);

@@ -193,7 +193,7 @@ final class OverlayTest {
     long segment = rows.getTables().getFirst().getSegment(0);
     long base = memory.getPool().getAddress(segment);
     long slot = Segment.getSlot(base, segment, Segment.findRowIndex(base, segment, 0));
-    remainingPointCount = 1; // The second point is within the copying of the slot.
+    remainingPointCount = 2; // The third point is within the copying of the slot.
     readerProcess.setPreemptionHandler(() -> {
       if (remainingPointCount-- == 0) {
         Segment.releaseSlot(base, segment, slot);

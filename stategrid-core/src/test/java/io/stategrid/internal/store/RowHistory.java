@@ -48,7 +48,11 @@ record RowHistory(int keyCount) {
 
   /** Returns whether the read has an answer, and checks that answer. */
   boolean checkRead(CopyReader reader, long root, RowKey key, long readTimeNs) {
-    RowData row = key.selectIn(new RowData());
+    return checkRead(reader, root, key, key.selectIn(new RowData()), readTimeNs);
+  }
+
+  /** Does the same with a {@code row} in which {@code key} is selected. */
+  boolean checkRead(CopyReader reader, long root, RowKey key, RowData row, long readTimeNs) {
     if (!reader.read(root, key.routingKey(), row, readTimeNs, 0)) {
       return false;
     }

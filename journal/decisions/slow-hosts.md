@@ -58,7 +58,7 @@ The target of 500 ms is thus missed in some runs. In the two worst for loss, the
 the cause was not traced. In the worst for the disk, a second, healthy owner failed over meanwhile ([N40](../bugs/bug-new-failovers-on-busy-cores.md)).
 The kill has one run each, and nothing here aimed at it. No update failed after the change, and no run had a violation.
 
-The first run of the new code preceded the last three rows of the table above. Of 150 seeds with `--faults SLOW_HOST`, five had an update above 500 ms.
+The first run of the new code still had the former disk rule, and a coordinator that resigned last. Of 150 seeds with `--faults SLOW_HOST`, five had an update above 500 ms.
 Three narrow links took up to 553 ms. One host with duty cycles of 54 ms took 623 ms. One narrow link with `required_backups=0` took 1.4 s,
 presumably because its successor needs the slow primary's log. The simulation bounds the latency at 750 ms, and not without a required backup.
 

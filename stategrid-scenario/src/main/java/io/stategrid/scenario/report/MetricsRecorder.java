@@ -25,6 +25,8 @@ public final class MetricsRecorder implements AutoCloseable {
 
   private static final long MIN_TIMED_READS_PER_SECOND = 12_500;
   private static final int MAX_SAMPLING_WEIGHT = 64;
+  private static final int REPORT_SLOT_COUNT = 25;
+  private static final long REPORT_SLOT_NS = 2_000_000;
 
   private final Path path;
   private final int processIndex;
@@ -52,12 +54,25 @@ public final class MetricsRecorder implements AutoCloseable {
     intervalEndNs = intervals.getFirst().endNs();
     try {
       Files.createDirectories(path.resolveSibling(""));
-      writer = new MetricsWriter(new MetricsFile(path, processIndex), intervals, sampler);
+      writer =
+          new MetricsWriter(
+              new MetricsFile(path, processIndex),
+              intervals,
+              sampler,
+              getReportDelayNs(processIndex));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the metrics file " + path, e);
     }
     readOutages = new OutageTracker(processIndex, false, writer::addOutage);
     updateOutages = new OutageTracker(processIndex, true, writer::addOutage);
+  }
+
+  /**
+   * Returns how long a process delays its periodic reports. If all ran at one instant, they would
+   * take every core, and delay the agents that they measure.
+   */
+  public static long getReportDelayNs(int processIndex) {
+    return processIndex % REPORT_SLOT_COUNT * REPORT_SLOT_NS;
   }
 
   /**

@@ -28,11 +28,15 @@ final class MetricsWriter {
   private final AtomicReference<@Nullable FirstLocalRead> firstLocalRead = new AtomicReference<>();
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private final Measurements samples = new Measurements();
+  private final long delayNs;
   private final Thread thread;
   private volatile boolean isClosed;
   private int sampleIntervalIndex;
 
-  MetricsWriter(MetricsFile file, List<Interval> intervals, @Nullable ProcessSampler sampler) {
+  /** Takes each sample {@code delayNs} after its time. */
+  MetricsWriter(
+      MetricsFile file, List<Interval> intervals, @Nullable ProcessSampler sampler, long delayNs) {
+    this.delayNs = delayNs;
     this.file = file;
     this.intervals = intervals;
     this.sampler = sampler;
@@ -66,7 +70,7 @@ final class MetricsWriter {
     try (file) {
       boolean isLastRound = false;
       while (!isLastRound) {
-        long nowNs = System.nanoTime();
+        long nowNs = System.nanoTime() - delayNs;
         long boundaryNs = intervals.get(sampleIntervalIndex).endNs();
         if (nowNs < intervals.getFirst().startNs()) {
           boundaryNs = intervals.getFirst().startNs();
@@ -85,7 +89,7 @@ final class MetricsWriter {
   /** Attributes the time since {@code sinceNs} to the interval that contains {@code sinceNs}. */
   private void takeSample(long sinceNs, boolean isLast) throws IOException {
     Interval interval = intervals.get(sampleIntervalIndex);
-    long nowNs = System.nanoTime();
+    long nowNs = System.nanoTime() - delayNs;
     boolean hasIntervalEnded = isLast || nowNs >= interval.endNs();
     if (sampler != null && interval.startNs() <= sinceNs && sinceNs < interval.endNs()) {
       if (hasIntervalEnded) {

@@ -11,6 +11,7 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.Table;
 import io.stategrid.scenario.definition.Scenario;
 import io.stategrid.scenario.fault.ClusterView;
+import io.stategrid.scenario.report.MetricsRecorder;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,7 +55,8 @@ final class Reporter {
 
   /** Sends the progress at each second of the load, and logs the counters after each phase. */
   void scheduleLoadReports(long startNs, CallCounts counts) {
-    long elapsedNs = System.nanoTime() - startNs;
+    long elapsedNs =
+        System.nanoTime() - startNs - MetricsRecorder.getReportDelayNs(spec.processIndex());
     executor.scheduleAtFixedRate(
         logFailures(() -> channel.send(counts.takeProgress())),
         Math.floorMod(-elapsedNs, PROGRESS_INTERVAL_NS),

@@ -146,6 +146,7 @@ public final class Worker {
     int hotBook = dataSet.getBook(dataSet.getHotPosition(0));
     Reporter newReporter = new Reporter(spec, caller.grid(), channel, hotBook);
     reporter = newReporter;
+    newReporter.logStatistics("the join"); // Also links that code before the load starts.
     Observers.startRequested(caller.grid(), hotBook);
     Stage stage = Stage.JOINED;
     while (true) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>C2 sums the past traps of all methods that it has inlined into a compilation, and emits no
  * more traps of a kind once that sum reaches {@code PerMethodTrapLimit}. {@link
  * TrapSuppressorInserter} starts the grid's methods with {@code suppressTraps(null)}, which
- * compiles to nothing, and {@link #start} lets that method trap often enough. Unlike the JVM flag,
+ * compiles to nothing, and {@link #recordTraps} lets that method trap often enough. Unlike the JVM flag,
  * this affects no other code. On another compiler it has no effect. See
  * journal/decisions/deoptimization.md.
  */
@@ -30,12 +30,10 @@ public final class TrapSuppressor {
 
   private static final int DEPTH = TRAP_COUNT * TRAP_KIND_COUNT * CALLS_PER_FRAME;
   private static final int ATTEMPTS_PER_SLEEP = 8;
-  private static final long SLEEP_NS = 2_000_000;
 
   /** Ends the wait in a JVM that runs without C2 or without its escape analysis. */
   private static final int MAX_SLEEP_COUNT = 2000;
 
-  private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
 
   /** The call sites of {@link #suppressTraps} need three receiver classes. */
   private interface Receiver {
@@ -80,15 +78,12 @@ public final class TrapSuppressor {
     }
   }
 
-  /** Runs {@link #recordTraps} on a short-lived thread, once for each class loader. */
-  public static void start() {
-    if (!IS_STARTED.getAndSet(true)) {
-      Thread.ofPlatform().name("stategrid-jit").daemon().start(TrapSuppressor::recordTraps);
-    }
-  }
-
-  /** Has C2 compile {@link #callProbes}, and traps in it. Returns false if C2 has not done that. */
-  static boolean recordTraps() {
+  /**
+   * Has C2 compile {@link #callProbes}, and traps in it. Returns false if C2 has not done that.
+   *
+   * @param sleeper waits for about a millisecond
+   */
+  public  static boolean recordTraps(Runnable sleeper) {
     if (!(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)
         || !threads.isThreadAllocatedMemorySupported()
         || !threads.isThreadAllocatedMemoryEnabled()) {
@@ -113,7 +108,7 @@ public final class TrapSuppressor {
           return true;
         }
       }
-      LockSupport.parkNanos(SLEEP_NS);
+      sleeper.run();
     }
     return false;
   }

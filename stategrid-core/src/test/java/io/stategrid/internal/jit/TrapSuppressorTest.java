@@ -26,7 +26,7 @@ class TrapSuppressorTest {
     private Sample() {}
 
     public static void main(String[] arguments) {
-      if (!TrapSuppressor.recordTraps()) {
+      if (!TrapSuppressor.recordTraps(Thread::yield)) {
         throw new IllegalStateException("C2 has not compiled the probes");
       }
       for (int index = 0; index <= CALL_COUNT; index++) {

@@ -87,7 +87,14 @@ class RunCommandTest {
     assertTrue(report.at("/checked/updates").asLong() > 0);
     assertTrue(console.toString().contains("has joined"), console::toString);
     assertEquals(
-        List.of(".stategrid-output", "history", "logs", "metrics", "outages.csv", "report.html", "report.json"),
+        List.of(
+            ".stategrid-output",
+            "history",
+            "logs",
+            "metrics",
+            "outages.csv",
+            "report.html",
+            "report.json"),
         listNames(output));
     assertEquals(4, listNames(output.resolve("history")).size());
     assertEquals(List.of(), listNames(sharedMemory));

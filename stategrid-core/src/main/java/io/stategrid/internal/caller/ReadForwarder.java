@@ -444,7 +444,8 @@ public final class ReadForwarder {
 
   /**
    * A copy that is late but advancing answers sooner than the primary could over the same path, and
-   * forwarding would add to the load that has made it late.
+   * forwarding would add to the load that has made it late. If the copy's writer is punctual, a gap
+   * between two frames shows a busy primary.
    */
   private boolean isWaitingFaster(PendingRead read, int partitionId) {
     if (!read.areRowsCopied) {
@@ -454,8 +455,10 @@ public final class ReadForwarder {
       return true;
     }
     long retryTimeoutNs = context.getRetryTimeoutNs();
-    return localReader.hasAdvancedSince(partitionId, context.getNowNs() - retryTimeoutNs)
-        && context.getNowNs() - read.startNs < MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs
+    long maxHoldNs = MAX_HOLD_RETRY_TIMEOUTS * retryTimeoutNs;
+    long maxSilenceNs = localReader.isWriterLate(context.getNowNs()) ? retryTimeoutNs : maxHoldNs;
+    return localReader.hasAdvancedSince(partitionId, context.getNowNs() - maxSilenceNs)
+        && context.getNowNs() - read.startNs < maxHoldNs
         && (!localReader.isFresh(partitionId, read.startNs)
             || localReader.isReleaseUncertain(partitionId, read.startNs, context.getNowNs()));
   }

@@ -337,6 +337,12 @@ public final class LocalReader {
     return copy != null && copy.hasAdvancedSince(partitionId, timeNs);
   }
 
+  /** Returns whether the copy's writer has missed its heartbeat, or there is no copy. */
+  public boolean isWriterLate(long nowNs) {
+    MappedCopy copy = getCopy();
+    return copy == null || copy.isLate(nowNs);
+  }
+
   /** Returns how far the most delayed partition may be behind its primary. */
   public long getMaxLagNs(long nowNs) {
     MappedCopy copy = getCopy();

@@ -2,8 +2,6 @@ package io.stategrid.internal.jit;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>C2 sums the past traps of all methods that it has inlined into a compilation, and emits no
  * more traps of a kind once that sum reaches {@code PerMethodTrapLimit}. {@link
  * TrapSuppressorInserter} starts the grid's methods with {@code suppressTraps(null)}, which
- * compiles to nothing, and {@link #recordTraps} lets that method trap often enough. Unlike the JVM flag,
- * this affects no other code. On another compiler it has no effect. See
+ * compiles to nothing, and {@link #recordTraps} lets that method trap often enough. Unlike the JVM
+ * flag, this affects no other code. On another compiler it has no effect. See
  * journal/decisions/deoptimization.md.
  */
 public final class TrapSuppressor {
@@ -33,7 +31,6 @@ public final class TrapSuppressor {
 
   /** Ends the wait in a JVM that runs without C2 or without its escape analysis. */
   private static final int MAX_SLEEP_COUNT = 2000;
-
 
   /** The call sites of {@link #suppressTraps} need three receiver classes. */
   private interface Receiver {
@@ -83,7 +80,7 @@ public final class TrapSuppressor {
    *
    * @param sleeper waits for about a millisecond
    */
-  public  static boolean recordTraps(Runnable sleeper) {
+  public static boolean recordTraps(Runnable sleeper) {
     if (!(ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads)
         || !threads.isThreadAllocatedMemorySupported()
         || !threads.isThreadAllocatedMemoryEnabled()) {

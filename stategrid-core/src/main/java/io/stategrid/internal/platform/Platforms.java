@@ -5,7 +5,6 @@ import io.stategrid.GridException;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.JvmOptions;
 import io.stategrid.internal.failure.FailureLatch;
-import io.stategrid.internal.jit.TrapSuppressor;
 import io.stategrid.internal.storage.Disk;
 import io.stategrid.internal.storage.NativeDisk;
 import java.security.SecureRandom;

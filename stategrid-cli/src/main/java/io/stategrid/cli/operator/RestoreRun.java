@@ -4,6 +4,7 @@ import io.stategrid.GridException;
 import io.stategrid.internal.backup.BackupManifest;
 import io.stategrid.internal.backup.BackupReader;
 import io.stategrid.internal.backup.Restorer;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.risk.Position;
@@ -30,7 +31,7 @@ final class RestoreRun {
 
   /** Returns whether the cluster waits for this backup, and throws if it waits for another. */
   boolean isPending() {
-    long restoreId = connection.requestCatalog(null).getRestoreId();
+    long restoreId = fetchCatalog().getRestoreId();
     if (restoreId != 0 && restoreId != manifest.backupId()) {
       throw new GridException(
           "the cluster was created from another backup. Repeat the command with that one, or stop"
@@ -60,9 +61,7 @@ final class RestoreRun {
 
   private EmbeddedGrid joinCluster() throws InterruptedException {
     long deadlineNs = System.nanoTime() + connection.getConfig().getJoinTimeout().toNanos();
-    while (!connection.requestCatalog(null).isEstablished() && System.nanoTime() < deadlineNs) {
-      Thread.sleep(POLL_INTERVAL);
-    }
+    awaitFirstMembers(deadlineNs);
     EmbeddedGrid grid = connection.startRestoringMember();
     while (!grid.callAgent(grid.getNode()::isReady)) {
       if (System.nanoTime() > deadlineNs) {
@@ -71,6 +70,23 @@ final class RestoreRun {
       Thread.sleep(POLL_INTERVAL);
     }
     return grid;
+  }
+
+  private void awaitFirstMembers(long deadlineNs) throws InterruptedException {
+    while (!fetchCatalog().isEstablished() && System.nanoTime() < deadlineNs) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private Catalog fetchCatalog() {
+    try {
+      return connection.requestCatalog(null);
+    } catch (GridException e) {
+      throw new GridException(
+          e.getMessage()
+              + ". Members exit if their tables conflict with the backup's; see their logs",
+          e);
+    }
   }
 
   private void loadRows(EmbeddedGrid grid) throws IOException {

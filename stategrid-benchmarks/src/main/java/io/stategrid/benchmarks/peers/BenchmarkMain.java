@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The entry point of the benchmarks that start member JVMs. */
 @Command(
     name = "stategrid benchmark",
-    subcommands = {CompareCommand.class, CapacityCommand.class})
+    subcommands = {CompareCommand.class, CapacityCommand.class, ReservationCommand.class})
 public final class BenchmarkMain {
   @Option(
       names = {"-h", "--help"},

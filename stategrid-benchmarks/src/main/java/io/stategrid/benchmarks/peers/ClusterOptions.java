@@ -43,6 +43,9 @@ final class ClusterOptions {
           LocalDateTime.now(ZoneId.systemDefault())
               .format(DateTimeFormatter.ofPattern("'benchmark-'yyyyMMdd-HHmmss")));
 
+  /** Whether StateGrid's members also register the risk model. */
+  boolean hasRiskModel;
+
   /** Rejects invalid settings before any JVM starts, and creates the report file. */
   Report openReport() throws IOException {
     requireAtLeast("--members-per-host", membersPerHost, 1);

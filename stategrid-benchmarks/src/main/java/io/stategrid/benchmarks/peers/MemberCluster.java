@@ -85,7 +85,7 @@ final class MemberCluster implements AutoCloseable {
             settings,
             dataDirectory.toString(),
             sharedMemoryDirectory.toString(),
-            originNs);
+            originNs, options.hasRiskModel);
     MemberProcess process =
         new MemberProcess(jvmOptions, logDirectory.resolve("member-" + index + ".log"));
     synchronized (members) {

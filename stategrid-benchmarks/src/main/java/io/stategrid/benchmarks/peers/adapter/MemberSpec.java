@@ -23,5 +23,5 @@ public record MemberSpec(
     Map<String, String> gridSettings,
     String dataDirectory,
     String sharedMemoryDirectory,
-    long originNs)
+    long originNs, boolean hasRiskModel)
     implements Serializable {}

@@ -1,4 +1,6 @@
 package io.stategrid.benchmarks.peers.adapter;
+import io.stategrid.risk.RiskModel;
+
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
@@ -80,6 +82,7 @@ public final class StateGridAdapter implements GridAdapter {
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {
       builder.addSeed(getAddress(seedIndex));
     }
+    if (spec.hasRiskModel()) { new RiskModel().registerWith(builder); }
     spec.gridSettings().forEach(builder::set);
     GridConfig config = builder.build();
     if (index == 0) {
@@ -87,6 +90,9 @@ public final class StateGridAdapter implements GridAdapter {
     }
     grid = Grid.join(config);
   }
+
+  public Grid getGrid() {
+ return grid; }
 
   /** Gives the agent a core of its own, as a deployment would, if every member can have two. */
   private void placeThreads() {

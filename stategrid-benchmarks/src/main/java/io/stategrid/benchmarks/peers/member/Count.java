@@ -3,6 +3,7 @@ package io.stategrid.benchmarks.peers.member;
 /** The sums of a {@link LoadResult}. */
 public enum Count {
   ACKNOWLEDGEMENTS,
+  LOCAL_ORDERS,
   LOCAL_READS,
   CPU_NS,
   GC_PAUSE_MS,

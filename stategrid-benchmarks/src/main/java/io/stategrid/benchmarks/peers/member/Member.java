@@ -1,4 +1,6 @@
 package io.stategrid.benchmarks.peers.member;
+import io.stategrid.benchmarks.peers.adapter.StateGridAdapter;
+
 
 import io.stategrid.benchmarks.peers.adapter.GridAdapter;
 import io.stategrid.benchmarks.peers.adapter.MemberSpec;
@@ -92,6 +94,20 @@ public final class Member {
     parts.forEach(part -> result.addResult(part.join()));
     audit.publishCounts();
     return result;
+  }
+
+  /** Has member 0 of a StateGrid cluster create a book for each key. */
+  public void createBooks() {
+    MemberSpec spec = getConnection().spec();
+    if (spec.memberIndex() == 0) {
+      LocalOrderLoad.createBooks(((StateGridAdapter) getGrid()).getGrid(), spec.keyCount());
+    }
+  }
+
+  /** Checks orders in those books, at the load's update rate. */
+  public LoadResult runLocalOrders(LoadSpec load) {
+    int bookCount = getConnection().spec().keyCount();
+    return LocalOrderLoad.runLoad(((StateGridAdapter) getGrid()).getGrid(), load, new ZipfSampler(bookCount, ZIPF_EXPONENT), bookCount);
   }
 
   /** Audits this member's share of the keys. No member may be running a load. */

@@ -70,7 +70,12 @@ final class AllowanceProcessors {
 
   static final Processor<Report, Reply> REPORT =
       Processor.of(
-          "risk.report_allowance", 1, Report.class, Reply.class, AllowanceProcessors::applyReport);
+              "risk.report_allowance",
+              1,
+              Report.class,
+              Reply.class,
+              AllowanceProcessors::applyReport)
+          .withReusedHandles();
 
   static final Processor<Command, ChangeResult> COMMAND =
       Processor.of(

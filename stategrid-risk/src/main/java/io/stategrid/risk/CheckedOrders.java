@@ -53,11 +53,12 @@ final class CheckedOrders {
 
   static final Processor<Request, OrderCheck> RESERVE =
       Processor.of(
-          "risk.reserve_checked_order",
-          1,
-          Request.class,
-          OrderCheck.class,
-          CheckedOrders::reserveOrder);
+              "risk.reserve_checked_order",
+              1,
+              Request.class,
+              OrderCheck.class,
+              CheckedOrders::reserveOrder)
+          .withReusedHandles();
 
   static final Processor<Request, OrderCheck> CHECK_AGAIN =
       Processor.of(

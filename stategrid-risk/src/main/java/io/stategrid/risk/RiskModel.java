@@ -148,7 +148,12 @@ public final class RiskModel {
   /** Releases the rest of an order's reservation, and refuses a reservation that arrives later. */
   public static final Processor<IdArguments, RiskResult> CLOSE_ORDER =
       Processor.of(
-          "risk.close_order", 2, IdArguments.class, RiskResult.class, OrderProcessors::closeOrder);
+              "risk.close_order",
+              2,
+              IdArguments.class,
+              RiskResult.class,
+              OrderProcessors::closeOrder)
+          .withReusedHandles();
 
   /**
    * Takes the venue's filled quantity of an order as booked, and changes no position. Use it after

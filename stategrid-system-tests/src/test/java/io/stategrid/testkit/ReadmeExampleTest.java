@@ -66,7 +66,8 @@ class ReadmeExampleTest {
   void acceptsOrderLocallyAndRefusesOneAfterHalt(@TempDir Path directory) throws Exception {
     Matcher example =
         DocumentationExamplesTest.JAVA_BLOCK.matcher(Files.readString(Path.of("..", "README.md")));
-    assertTrue(example.find() && example.find());
+    assertTrue(example.find(), "the first example");
+    assertTrue(example.find(), "the second example");
     String seed = "127.0.0.1:" + TestProcesses.findFreeAddresses(1).getFirst().getPort();
     Files.writeString(
         directory.resolve("Example.java"), example.group(1).replace("127.0.0.1:7401", seed));

@@ -85,7 +85,8 @@ final class MemberCluster implements AutoCloseable {
             settings,
             dataDirectory.toString(),
             sharedMemoryDirectory.toString(),
-            originNs, options.hasRiskModel);
+            originNs,
+            options.hasRiskModel);
     MemberProcess process =
         new MemberProcess(jvmOptions, logDirectory.resolve("member-" + index + ".log"));
     synchronized (members) {

@@ -23,5 +23,6 @@ public record MemberSpec(
     Map<String, String> gridSettings,
     String dataDirectory,
     String sharedMemoryDirectory,
-    long originNs, boolean hasRiskModel)
+    long originNs,
+    boolean hasRiskModel)
     implements Serializable {}

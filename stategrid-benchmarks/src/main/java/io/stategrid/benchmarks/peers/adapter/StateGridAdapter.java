@@ -1,6 +1,4 @@
 package io.stategrid.benchmarks.peers.adapter;
-import io.stategrid.risk.RiskModel;
-
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
@@ -25,6 +23,7 @@ import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import io.stategrid.internal.platform.ThreadPinner;
 import io.stategrid.internal.platform.ThreadScheduling;
+import io.stategrid.risk.RiskModel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -82,7 +81,9 @@ public final class StateGridAdapter implements GridAdapter {
     for (int seedIndex = 0; seedIndex < spec.memberCount(); seedIndex++) {
       builder.addSeed(getAddress(seedIndex));
     }
-    if (spec.hasRiskModel()) { new RiskModel().registerWith(builder); }
+    if (spec.hasRiskModel()) {
+      new RiskModel().registerWith(builder);
+    }
     spec.gridSettings().forEach(builder::set);
     GridConfig config = builder.build();
     if (index == 0) {
@@ -92,7 +93,8 @@ public final class StateGridAdapter implements GridAdapter {
   }
 
   public Grid getGrid() {
- return grid; }
+    return grid;
+  }
 
   /** Gives the agent a core of its own, as a deployment would, if every member can have two. */
   private void placeThreads() {

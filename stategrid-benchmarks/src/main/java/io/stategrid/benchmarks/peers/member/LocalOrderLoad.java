@@ -1,12 +1,9 @@
 package io.stategrid.benchmarks.peers.member;
-import io.stategrid.risk.AmountArguments;
-import java.util.ArrayDeque;
-import java.util.stream.Gatherers;
+
 import io.stategrid.Grid;
+import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.IdArguments;
-import java.util.stream.IntStream;
 import io.stategrid.risk.LimitChange;
-import java.util.stream.LongStream;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderChecker;
@@ -14,9 +11,12 @@ import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
-import java.util.concurrent.ThreadLocalRandom;
 import io.stategrid.scenario.workload.ZipfSampler;
-
+import java.util.ArrayDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One member's orders from its allowances. Each key is a book, and the firm has a limit. */
 final class LocalOrderLoad {
@@ -41,7 +41,8 @@ final class LocalOrderLoad {
         .gather(Gatherers.windowFixed(MAX_LISTED_COUNT))
         .forEach(books ->
             controls.changeLimits(
-                RiskScope.FIRM, new LimitChange().addBooks(books).setNetLimit(BOOK_LIMIT / 10 * 9 * bookCount)));
+                RiskScope.FIRM,
+                new LimitChange().addBooks(books).setNetLimit(BOOK_LIMIT / 10 * 9 * bookCount)));
   }
 
   /** An order that its allowance cannot decide goes to the owner, and counts with that wait. */
@@ -58,7 +59,10 @@ final class LocalOrderLoad {
       long startNs = System.nanoTime();
       boolean isLocal = checker.tryReserve(book, INSTRUMENT, 1, PRICE, id) == RiskStatus.APPLIED;
       boolean isAccepted =
-          isLocal || checker.reserveOrder(book, new OrderArguments(INSTRUMENT, 1, PRICE, id)).isAccepted();
+          isLocal
+              || checker
+                  .reserveOrder(book, new OrderArguments(INSTRUMENT, 1, PRICE, id))
+                  .isAccepted();
       long endNs = System.nanoTime();
       if (spec.isMeasured(startNs)) {
         result.getHistogram(Distribution.UPDATE_LATENCY).recordValue(endNs - startNs);
@@ -68,7 +72,8 @@ final class LocalOrderLoad {
       openOrders.add(new OpenOrder(book, id, endNs + LIFETIME_NS));
       while (openOrders.getFirst().closeNs() < endNs) {
         OpenOrder expired = openOrders.removeFirst();
-        var _ = grid.updateAsync(RiskModel.CLOSE_ORDER, expired.book(), new IdArguments(expired.id()));
+        var _ =
+            grid.updateAsync(RiskModel.CLOSE_ORDER, expired.book(), new IdArguments(expired.id()));
       }
     }
     IntStream.range(0, bookCount).forEach(checker::closeAllowance);

@@ -1,9 +1,8 @@
 package io.stategrid.benchmarks.peers.member;
-import io.stategrid.benchmarks.peers.adapter.StateGridAdapter;
-
 
 import io.stategrid.benchmarks.peers.adapter.GridAdapter;
 import io.stategrid.benchmarks.peers.adapter.MemberSpec;
+import io.stategrid.benchmarks.peers.adapter.StateGridAdapter;
 import io.stategrid.scenario.workload.ZipfSampler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,7 +106,11 @@ public final class Member {
   /** Checks orders in those books, at the load's update rate. */
   public LoadResult runLocalOrders(LoadSpec load) {
     int bookCount = getConnection().spec().keyCount();
-    return LocalOrderLoad.runLoad(((StateGridAdapter) getGrid()).getGrid(), load, new ZipfSampler(bookCount, ZIPF_EXPONENT), bookCount);
+    return LocalOrderLoad.runLoad(
+        ((StateGridAdapter) getGrid()).getGrid(),
+        load,
+        new ZipfSampler(bookCount, ZIPF_EXPONENT),
+        bookCount);
   }
 
   /** Audits this member's share of the keys. No member may be running a load. */

@@ -1,5 +1,6 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
@@ -291,6 +292,11 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   /** Returns the rows of a partition if this member is its open primary in {@code epoch}. */
   public @Nullable RowSource findPrimaryRows(int partitionId, int epoch) {
     return partitions.findPrimaryRows(partitionId, epoch);
+  }
+
+  /** Returns the rows of this member's replica of a partition, in any role. Agent thread only. */
+  public ReplicaRows getReplicaRows(int partitionId) {
+    return partitions.getReplicaRows(partitionId);
   }
 
   // Any thread may call the methods from here to getPartitionId.

@@ -1,5 +1,6 @@
 package io.stategrid.internal.partition;
 
+import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
@@ -206,6 +207,10 @@ public final class PartitionAgent {
   public @Nullable RowSource findPrimaryRows(int partitionId, int epoch) {
     Primary primary = partitions[partitionId].getOpenPrimary();
     return primary != null && primary.getEpoch() == epoch ? primary : null;
+  }
+
+  public ReplicaRows getReplicaRows(int partitionId) {
+    return partitions[partitionId].getReplica().getState().getRows();
   }
 
   public ReleaseDelayPolicy getReleaseDelayPolicy() {

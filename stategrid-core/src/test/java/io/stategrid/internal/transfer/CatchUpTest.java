@@ -131,6 +131,46 @@ class CatchUpTest {
     assertEquals(1, sink.snapshotCount);
   }
 
+  /** The source's log ends in an older epoch, so the new primary may lack some of its entries. */
+  @Test
+  void snapshotFromFormerPrimaryNeedsEntryOfCurrentEpoch() {
+    CountingSink sink = addFollower();
+    LogFollower follower = followers.getFirst();
+    sink.lastIndex = -1;
+    chunkCount = 100;
+    appendEntries(10);
+    follower.setReplicas(new long[] {MEMBER_ID}, false);
+    follower.fetch();
+    IntStream.range(0, 6).forEach(_ -> runStep());
+
+    follower.follow(EPOCH + 1, MEMBER_ID + 1);
+    assertTrue(follower.isLoadingSnapshot());
+    IntStream.range(0, 30).forEach(_ -> runStep());
+
+    assertEquals(chunkCount, follower.getLoadedChunkCount());
+    assertEquals(0, sink.snapshotCount);
+    assertEquals(-1, sink.lastIndex);
+  }
+
+  /** The pushes alone carry the entries, of which the source keeps only the newest 64 MiB. */
+  @Test
+  void snapshotFetchesNoEntryThatWasPushed() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    chunkCount = 4000;
+    int fetchedCount = 0;
+    followers.getFirst().fetch();
+    for (int step = 0; sink.snapshotCount == 0 && step < 1000; step++) {
+      runStep();
+      fetchedCount += (int) messages.stream().filter(bytes -> bytes.length > ENTRY_LENGTH).count();
+      pushEntries(400);
+    }
+
+    assertTrue(log.getBaseIndex() > 0, "the log tail still has the snapshot's start");
+    assertEquals(1, sink.snapshotCount);
+    assertEquals(0, fetchedCount);
+  }
+
   @Test
   void lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince() {
     CountingSink sink = addFollower();

@@ -1,5 +1,7 @@
 package io.stategrid.testkit.simulation;
 
+import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.ReplicaRows;
 import static io.stategrid.testkit.simulation.CounterCluster.COUNTERS;
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
@@ -148,6 +150,45 @@ class TransferTest {
     }
   }
 
+  /** The primary fails at a random point of the load. The new replica then serves every row. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void replicaIsCompleteAfterFaultDuringItsLoad(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    try (CounterCluster grid =
+        new CounterCluster(seed, 5, builder -> builder.setPartitionCount(1).setUpdateTimeout(CounterCluster.TIMEOUT))) {
+      SimulatedProcess caller = grid.getPrimary();
+      SimulatedProcess target = grid.getReplicas().getLast();
+      loadRows(grid, caller, random);
+      target.kill();
+      target.replaceDisk(grid.cluster.createDisk());
+      grid.cluster.getHosts().forEach(host -> limitInboundBandwidth(grid, host, 300_000_000));
+      target.start();
+      long faultLength = random.nextLong(ROW_COUNT * ROW_LENGTH);
+      grid.cluster.runUntil(
+          () -> sumStatistic(grid.cluster.getRunningProcesses(), "replica_loaded_bytes") > faultLength / 10 * 9,
+          CounterCluster.TIMEOUT);
+
+      List<SimulatedProcess> victims = grid.getReplicas();
+      SimulatedProcess victim = random.nextInt(3) == 0 ? victims.getLast() : caller;
+      Duration duration = Duration.ofMillis(random.nextInt(20, 500));
+      // An isolated primary still executes its caller's writes, and sends them to the learners.
+      SimulatedNetwork.Rule rule =
+          grid.cluster
+              .getNetwork()
+              .dropPackets(packet -> packet.isRemote() && packet.source().equals(victim) && (seed % 2 == 0 || victims.contains(packet.target())));
+      grid.cluster.runFor(duration);
+      rule.remove();
+      grid.cluster.awaitHealth();
+
+      stopWrites(grid);
+      for (SimulatedProcess replica : grid.getReplicas()) {
+        grid.cluster.runFor(Duration.ofMillis(100));
+        assertReplicaIsCurrent(replica);
+      }
+    }
+  }
+
   /** Bug 97. The link stands for a large book: a snapshot takes at least 320 ms. */
   @ParameterizedTest
   @ValueSource(ints = {300, 900})
@@ -231,10 +272,23 @@ class TransferTest {
                 (_, _) -> maxLatencyNs = Math.max(maxLatencyNs, scheduler.getNowNs() - startNs)));
   }
 
-  private void assertRowsAreCurrent(CounterCluster grid, SimulatedProcess reader) {
+  private void assertReplicaIsCurrent(SimulatedProcess replica) {
+    ReplicaRows rows = replica.getNode().getReplicaRows(0);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      Row<Counter> row = COUNTERS.newRow().setKey(FIRST_ROW_KEY + index);
+      rows.read(getRoutingKey(index), ((RowBuffer<?>) row).getData());
+      assertEquals(expectedValues[index], row.get().value(), replica + " index=" + index);
+    }
+  }
+
+  private void stopWrites(CounterCluster grid) {
     isWriting = false;
     writes.forEach(
         write -> assertEquals(Outcome.APPLIED, grid.cluster.awaitResult(write).outcome()));
+    }
+
+  private void assertRowsAreCurrent(CounterCluster grid, SimulatedProcess reader) {
+    stopWrites(grid);
     grid.cluster.runFor(Duration.ofMillis(10));
     for (int index = 0; index < ROW_COUNT; index++) {
       Row<Counter> row = COUNTERS.newRow().setKey(FIRST_ROW_KEY + index);

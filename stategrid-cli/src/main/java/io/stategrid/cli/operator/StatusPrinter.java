@@ -133,7 +133,7 @@ final class StatusPrinter {
     return counters.getOrDefault("copies_written", 0L) > 0 ? "standby" : "reader";
   }
 
-  private static void printTransfers(List<MemberReport> members, PrintWriter output) {
+  static void printTransfers(List<MemberReport> members, PrintWriter output) {
     List<String> lines = new ArrayList<>();
     for (MemberReport member : members) {
       Figures figures = member.statistics();
@@ -150,7 +150,7 @@ final class StatusPrinter {
     }
   }
 
-  static List<String> describeTransfers(Map<String, Long> counters) {
+  private static List<String> describeTransfers(Map<String, Long> counters) {
     List<String> descriptions = new ArrayList<>();
     long replicaCount = counters.getOrDefault("replica_snapshots_loading", 0L);
     if (replicaCount > 0) {

@@ -1,6 +1,5 @@
 package io.stategrid.internal.node;
 
-import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.Durability;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
@@ -37,6 +36,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.time.HostClocks;
 import io.stategrid.internal.transport.HostTransport;

@@ -1,6 +1,5 @@
 package io.stategrid.internal.partition;
 
-import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
@@ -23,6 +22,7 @@ import io.stategrid.internal.schema.Identifiers;
 import io.stategrid.internal.storage.DataDirectory;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
+import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.stream.ConflationPolicy;
 import io.stategrid.internal.stream.CongestionMonitor;
 import io.stategrid.internal.stream.FramePublisher;

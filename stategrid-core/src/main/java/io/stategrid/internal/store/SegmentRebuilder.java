@@ -152,14 +152,19 @@ final class SegmentRebuilder {
     table.freeSegment(segment, stride);
   }
 
-  /** Returns the next step of a growth by a factor of 4 that ends at {@code expectedCount}. */
+  /**
+   * Returns the next step of a growth by a factor of about 4 that ends at {@code expectedCount}.
+   * The earlier steps vary at random, or all segments would be full within the same few chunks.
+   */
   private int selectNextCount(int expectedCount) {
     int count = expectedCount;
     while (count / 4 > 2 * rowCount) {
       count /= 4;
     }
 
-    return count;
+    return count == expectedCount || rowCount == 0
+        ? count
+        : count * (48 + (int) (hashes[0] & 63)) / 80;
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.internal.schema.RowBuffer;
-import io.stategrid.internal.store.ReplicaRows;
 import static io.stategrid.testkit.simulation.CounterCluster.COUNTERS;
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
@@ -13,6 +11,8 @@ import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.UpdateResult;
+import io.stategrid.internal.schema.RowBuffer;
+import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,7 +156,10 @@ class TransferTest {
   void replicaIsCompleteAfterFaultDuringItsLoad(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     try (CounterCluster grid =
-        new CounterCluster(seed, 5, builder -> builder.setPartitionCount(1).setUpdateTimeout(CounterCluster.TIMEOUT))) {
+        new CounterCluster(
+            seed,
+            5,
+            builder -> builder.setPartitionCount(1).setUpdateTimeout(CounterCluster.TIMEOUT))) {
       SimulatedProcess caller = grid.getPrimary();
       SimulatedProcess target = grid.getReplicas().getLast();
       loadRows(grid, caller, random);
@@ -166,7 +169,9 @@ class TransferTest {
       target.start();
       long faultLength = random.nextLong(ROW_COUNT * ROW_LENGTH);
       grid.cluster.runUntil(
-          () -> sumStatistic(grid.cluster.getRunningProcesses(), "replica_loaded_bytes") > faultLength / 10 * 9,
+          () ->
+              sumStatistic(grid.cluster.getRunningProcesses(), "replica_loaded_bytes")
+                  > faultLength / 10 * 9,
           CounterCluster.TIMEOUT);
 
       List<SimulatedProcess> victims = grid.getReplicas();
@@ -176,7 +181,10 @@ class TransferTest {
       SimulatedNetwork.Rule rule =
           grid.cluster
               .getNetwork()
-              .dropPackets(packet -> packet.isRemote() && packet.source().equals(victim) && (seed % 2 == 0 || victims.contains(packet.target())));
+              .dropPackets(packet ->
+                  packet.isRemote()
+                      && packet.source().equals(victim)
+                      && (seed % 2 == 0 || victims.contains(packet.target())));
       grid.cluster.runFor(duration);
       rule.remove();
       grid.cluster.awaitHealth();
@@ -285,7 +293,7 @@ class TransferTest {
     isWriting = false;
     writes.forEach(
         write -> assertEquals(Outcome.APPLIED, grid.cluster.awaitResult(write).outcome()));
-    }
+  }
 
   private void assertRowsAreCurrent(CounterCluster grid, SimulatedProcess reader) {
     stopWrites(grid);

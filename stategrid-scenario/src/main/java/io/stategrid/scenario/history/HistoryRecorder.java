@@ -60,6 +60,9 @@ public final class HistoryRecorder implements AutoCloseable {
   private @Nullable BookSummaries summaries;
   private int samplingInterval = 1;
 
+  @SuppressWarnings("UnusedVariable") // The JIT compiler removes a load whose value is not stored.
+  private int loadedSum;
+
   private long lastCompletionNs;
   private long unwrittenReadCount;
   private long countDeadlineNs = Long.MIN_VALUE;
@@ -186,8 +189,30 @@ public final class HistoryRecorder implements AutoCloseable {
 
   /** Records an update's outcome, which it returns, and frees the slot. */
   public Outcome completeUpdate(int slot, Completion completion) {
-    long endNs = clock.nanoTime();
-    lastCompletionNs = endNs;
+    lastCompletionNs = clock.nanoTime();
+    return completePolledUpdate(slot, completion);
+  }
+
+  /** Takes the end time of the updates that have just been polled, and loads their state. */
+  public void beginCompletions(int[] slots, int count) {
+    lastCompletionNs = clock.nanoTime();
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += writer.getSlotKey(slots[index]) + slotBooks[slots[index]];
+    }
+    for (int index = 0; index < count; index++) {
+      sum +=
+          floors.getFloor(writer.getSlotKey(slots[index]))
+              + floors.loadFloor(keys.getExposureKey(slotBooks[slots[index]]));
+    }
+    loadedSum = sum;
+  }
+
+  /**
+   * Does what {@link #completeUpdate} does, for an update of the last {@link #beginCompletions}.
+   */
+  public Outcome completePolledUpdate(int slot, Completion completion) {
+    long endNs = lastCompletionNs;
     checkLocalReads();
     Outcome outcome = completion.getOutcome();
     UpdateStatus status =
@@ -229,7 +254,7 @@ public final class HistoryRecorder implements AutoCloseable {
     return outcome;
   }
 
-  /** Returns the time that {@link #completeUpdate} last recorded, which saves a clock read. */
+  /** Returns the end time of the last completed update, which saves a clock read. */
   public long getLastCompletionNs() {
     return lastCompletionNs;
   }

@@ -17,6 +17,9 @@ import java.util.Arrays;
 
 /** Submits updates through one session, and records each in the history. Does not allocate. */
 final class UpdateSubmitter {
+  /** The state of this many completions is loaded together, so that its cache misses overlap. */
+  private static final int MAX_POLLED_COUNT = 16;
+
   private final UpdateSession session;
   private final int maxInFlight;
   private final HistoryRecorder history;
@@ -32,6 +35,9 @@ final class UpdateSubmitter {
   private final Update[] updates;
 
   private final long[] scheduledTimesNs;
+
+  @SuppressWarnings("UnusedVariable") // The JIT compiler removes a load whose value is not stored.
+  private long loadedSum;
 
   /** Receives the end of an update, which is already in the history. */
   interface Listener {
@@ -81,14 +87,45 @@ final class UpdateSubmitter {
 
   /** Returns a task that passes the waiting completions to {@code listener} each time it runs. */
   Runnable createPoller(Listener listener) {
-    Completion completion = session.newCompletion();
+    Completion[] completions = new Completion[MAX_POLLED_COUNT];
+    Arrays.setAll(completions, _ -> session.newCompletion());
+    int[] slots = new int[MAX_POLLED_COUNT];
     return () -> {
-      for (int count = session.getInFlightCount(); count > 0 && session.poll(completion); count--) {
-        int slot = (int) completion.getCorrelationId();
-        Outcome outcome = history.completeUpdate(slot, completion);
-        listener.onUpdateEnded(updates[slot], scheduledTimesNs[slot], outcome);
-      }
+      int remainingCount = session.getInFlightCount();
+      int count;
+      do {
+        count = pollCompletions(completions, slots);
+        remainingCount -= count;
+        if (count > 0) {
+          completeUpdates(completions, slots, count, listener);
+        }
+      } while (count == MAX_POLLED_COUNT && remainingCount > 0);
     };
+  }
+
+  /** Returns the number of completions. */
+  private int pollCompletions(Completion[] completions, int[] slots) {
+    int count = 0;
+    while (count < completions.length && session.poll(completions[count])) {
+      slots[count] = (int) completions[count].getCorrelationId();
+      count++;
+    }
+    return count;
+  }
+
+  private void completeUpdates(
+      Completion[] completions, int[] slots, int count, Listener listener) {
+    history.beginCompletions(slots, count);
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += updates[slots[index]].getBook() + scheduledTimesNs[slots[index]];
+    }
+    loadedSum = sum;
+    for (int index = 0; index < count; index++) {
+      int slot = slots[index];
+      Outcome outcome = history.completePolledUpdate(slot, completions[index]);
+      listener.onUpdateEnded(updates[slot], scheduledTimesNs[slot], outcome);
+    }
   }
 
   int getInFlightCount() {

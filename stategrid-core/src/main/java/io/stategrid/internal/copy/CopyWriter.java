@@ -130,12 +130,15 @@ public final class CopyWriter {
 
   void doWork() {
     publishHeartbeat(context.getNowNs());
-    // A standby uses the overlay too, so that this code is compiled before a takeover.
-    memory.promoteReleased(context.getNowNs());
     if (importer != null && importer.doWork()) {
       importer = null;
       memory.setControlWord(CopyLayout.STATE, CopyLayout.READY);
     }
+  }
+
+  /** A standby uses the overlay too, so that this code is compiled before a takeover. */
+  void promoteReleased() {
+    memory.promoteReleased(context.readClockNs());
   }
 
   /** Sends the fetches, for which reordered frames have had a tick to arrive, and the sizes. */

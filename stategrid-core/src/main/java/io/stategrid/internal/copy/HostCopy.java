@@ -165,6 +165,17 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     readLeadMonitor.doWork();
   }
 
+  /** Moves the released writes to their slots. No message waits for it, so it follows the flush. */
+  public void promoteReleased() {
+    try {
+      if (writer != null) {
+        writer.promoteReleased();
+      }
+    } catch (SharedMemoryException exception) {
+      onExhaustion(exception);
+    }
+  }
+
   /** Loads snapshots for a short time, and returns whether more of that may be due. */
   public boolean doTransferWork(boolean hasBacklog) {
     try {

@@ -102,6 +102,7 @@ final class DutyCycle implements Schedule {
       case EVENT -> runEventSteps();
       case POLL -> listeners.doWork();
     }
+    hostCopy.promoteReleased();
     chargeCycle(
         type,
         messageCount,

@@ -6,11 +6,15 @@ import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,9 @@ final class AllowanceAgent {
   private final SortedMap<Long, AllowanceHolder> holdersByBook = new TreeMap<>();
   private ParentVerifier.@Nullable View view;
   private volatile Index index = new Index(new long[0], new LocalCheck[0], new AllowanceHolder[0]);
+  private final AtomicReference<@Nullable LocalCheck> lastChanged = new AtomicReference<>();
+  private final Set<AllowanceHolder> activeHolders = new LinkedHashSet<>();
+  private long nextFullPassNs;
   private boolean isRunning;
 
   AllowanceAgent(Grid grid, Timer timer, ParentVerifier verifier, BooleanSupplier isTerminated) {
@@ -52,7 +59,7 @@ final class AllowanceAgent {
   }
 
   void addAllowance(long book, AllowanceBalance balance, long maxAmount) {
-    LocalCheck check = new LocalCheck(grid, timer, book, balance);
+    LocalCheck check = new LocalCheck(grid, timer, book, balance, lastChanged);
     AllowanceHolder holder =
         new AllowanceHolder(grid, timer, check, maxAmount, verifier.getWaitNs());
     synchronized (this) {
@@ -61,6 +68,9 @@ final class AllowanceAgent {
             "book=" + book + " already has an allowance of this checker");
       }
       publishIndex();
+      synchronized (check) {
+        check.markChanged();
+      }
       if (isRunning) {
         return;
       }
@@ -88,11 +98,14 @@ final class AllowanceAgent {
   }
 
   private void runAgent() {
+    nextFullPassNs = timer.getTimeNs();
     while (continuesRunning()) {
       try {
-        boolean isBusy = pollReports();
+        pollReports();
         verifyAllowances();
-        timer.parkThread(isBusy ? POLL_INTERVAL_NS : IDLE_INTERVAL_NS);
+        boolean isIdle = activeHolders.isEmpty();
+        activeHolders.removeIf(holder -> !holder.isBusy());
+        timer.parkThread(isIdle ? IDLE_INTERVAL_NS : POLL_INTERVAL_NS);
       } catch (RuntimeException exception) {
         // Without the agent, allowances expire and orders fall back to the owner.
         if (!isTerminated.getAsBoolean()) {
@@ -103,17 +116,29 @@ final class AllowanceAgent {
     }
   }
 
-  /** Returns whether any allowance awaits a reply or a sum. */
-  private boolean pollReports() {
-    boolean isBusy = false;
+  /** Visits only the changed and the busy allowances, and all of them once per sum interval. */
+  private void pollReports() {
     long nowNs = timer.getTimeNs();
-    for (AllowanceHolder holder : index.holders()) {
-      if (!holder.pollReport(nowNs)) {
+    if (nowNs - nextFullPassNs >= 0) {
+      nextFullPassNs = nowNs + PeriodicSum.INTERVAL_NS;
+      Collections.addAll(activeHolders, index.holders());
+    }
+    for (LocalCheck check = lastChanged.getAndSet(null);
+        check != null;
+        check = check.takeNextChanged()) {
+      Index current = index;
+      int position = Arrays.binarySearch(current.books(), check.book);
+      if (position >= 0) {
+        activeHolders.add(current.holders()[position]);
+      }
+    }
+    activeHolders.removeIf(holder -> {
+      boolean isFinished = !holder.pollReport(nowNs);
+      if (isFinished) {
         removeAllowance(holder);
       }
-      isBusy |= holder.isBusy();
-    }
-    return isBusy;
+      return isFinished;
+    });
   }
 
   private void verifyAllowances() {
@@ -125,22 +150,24 @@ final class AllowanceAgent {
       current = verifier.getView(head.getLong(HierarchyRows.VERSION));
       view = current;
       sumsByScope.clear();
-      Arrays.stream(index.holders()).forEach(AllowanceHolder::clearHierarchy);
+      Collections.addAll(activeHolders, index.holders());
+      activeHolders.forEach(AllowanceHolder::clearHierarchy);
     }
     long nowNs = timer.getTimeNs();
     if (nowNs - current.readTimeNs() < verifier.getWaitNs()) {
       return;
     }
-    boolean hasNewSum = false;
     for (PeriodicSum sum : sumsByScope.values()) {
-      hasNewSum |= sum.pollSum(grid, nowNs);
+      if (sum.pollSum(grid, nowNs)) {
+        Collections.addAll(activeHolders, index.holders());
+      }
     }
     Hierarchy hierarchy = current.hierarchy();
-    for (AllowanceHolder holder : index.holders()) {
+    for (AllowanceHolder holder : activeHolders) {
       if (!holder.hasHierarchy()) {
         holder.setHierarchy(hierarchy, listSums(hierarchy, holder.check.book, nowNs));
       }
-      holder.verifyAllowance(hierarchy, hasNewSum, nowNs);
+      holder.verifyAllowance(hierarchy, nowNs);
     }
   }
 

@@ -17,6 +17,7 @@ final class AllowanceHolder {
   private static final long SUM_LIFETIME_NS = 2_000_000_000;
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
+  private static final long STALE_READ_INTERVAL_NS = 10_000_000;
   private static final int IDLE_DIVISOR = 16;
   private static final int BUSY_DIVISOR = 8;
   private static final int MAX_BUSY_BOOK_COUNT = 4;
@@ -44,6 +45,7 @@ final class AllowanceHolder {
   private boolean hasHierarchy;
   private List<PeriodicSum> sums = List.of();
   private boolean isListed;
+  private boolean hasReadBook;
   private boolean hasUnverifiedAmount;
 
   /** Whether a refill cannot wait for the periodic sums. */
@@ -71,6 +73,7 @@ final class AllowanceHolder {
 
   void clearHierarchy() {
     hasHierarchy = false;
+    isVerified = false;
   }
 
   /** Takes the sums of the book's limited parents. */
@@ -78,11 +81,11 @@ final class AllowanceHolder {
     hasHierarchy = true;
     isListed = !hierarchy.listParents(check.book).isEmpty();
     sums = newSums;
-    isVerified = false;
   }
 
+  /** Returns whether it awaits a reply, a sum or a read, of which no event tells the agent. */
   boolean isBusy() {
-    return pending != null || hasUnverifiedAmount;
+    return pending != null || hasUnverifiedAmount || !isVerified || !hasReadBook;
   }
 
   /**
@@ -90,10 +93,8 @@ final class AllowanceHolder {
    *
    * @param nowNs is past the wait for {@code hierarchy}, and precedes this call
    */
-  void verifyAllowance(Hierarchy hierarchy, boolean hasNewSum, long nowNs) {
-    if (isVerified && !hasNewSum && !hasUnverifiedAmount && !sums.isEmpty()) {
-      return;
-    }
+  void verifyAllowance(Hierarchy hierarchy, long nowNs) {
+
     boolean fits = isListed;
     long startNs = nowNs;
     for (PeriodicSum sum : sums) {
@@ -107,7 +108,7 @@ final class AllowanceHolder {
     if (settlesRefill
         || !isVerified
         || fits != fitsParents
-        || startNs - verifiedStartNs >= PeriodicSum.INTERVAL_NS) {
+        || startNs - verifiedStartNs >= SUM_LIFETIME_NS / 8) {
       isVerified = true;
       fitsParents = fits;
       verifiedStartNs = startNs;
@@ -117,7 +118,7 @@ final class AllowanceHolder {
         if (settlesRefill) {
           balance.settleRefill(fits);
         }
-        check.hasChanged = true;
+        check.markChanged();
       }
     } else if (hasUnverifiedAmount && isLow) {
       sums.forEach(sum -> sum.requestSum(grantTimeNs + waitNs));
@@ -136,12 +137,9 @@ final class AllowanceHolder {
     }
     if (nowNs - nextBookReadNs >= 0) {
       readBook(nowNs);
-    } else if (last == null && !check.hasChanged) {
-      return true;
     }
     Report report;
     synchronized (check) {
-      check.hasChanged = false;
       if (balance.isFinished()) {
         return false;
       }
@@ -178,8 +176,11 @@ final class AllowanceHolder {
   }
 
   private void readBook(long nowNs) {
+    nextBookReadNs = nowNs + STALE_READ_INTERVAL_NS;
     if (grid.tryRead(check.book, totals.rows) != ReadStatus.STALE) {
-      nextBookReadNs = nowNs + PeriodicSum.INTERVAL_NS;
+      hasReadBook = true;
+      // Slightly early, so that each of the agent's passes over all allowances finds it due.
+      nextBookReadNs = nowNs + PeriodicSum.INTERVAL_NS - STALE_READ_INTERVAL_NS;
       synchronized (check) {
         balance.observePositionLimits(totals.controls.getLong(BookControls.POSITION_LIMIT_EPOCH));
         // What it holds counts against closing orders, because it may cover unrecorded ones.

@@ -4,6 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.AllowanceProcessors.Reply;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,11 @@ final class LocalCheck {
   private @Nullable Reply reply;
   private long reportTimeNs;
 
-  /** Tells the agent to look at the balance, so that it takes no monitor of an idle allowance. */
-  volatile boolean hasChanged;
+  /** Links the checks whose balance the agent has yet to look at. */
+  @Nullable LocalCheck nextChanged;
+
+  private final AtomicReference<@Nullable LocalCheck> lastChanged;
+  private boolean isChanged;
 
   private long hierarchyVersion;
   private String parentKey = RiskScope.FIRM.getRowKey();
@@ -59,11 +63,33 @@ final class LocalCheck {
   private RiskStatus firmHaltStatus = RiskStatus.HALTED;
   private RiskStatus parentHaltStatus = RiskStatus.HALTED;
 
-  LocalCheck(Grid grid, Timer timer, long book, AllowanceBalance balance) {
+  LocalCheck(
+      Grid grid,
+      Timer timer,
+      long book,
+      AllowanceBalance balance,
+      AtomicReference<@Nullable LocalCheck> lastChanged) {
+    this.lastChanged = lastChanged;
     this.grid = grid;
     this.timer = timer;
     this.book = book;
     this.balance = balance;
+  }
+
+  /** Pushes this check on the agent's stack, unless it is there. Call it with the monitor. */
+  void markChanged() {
+    if (!isChanged) {
+      isChanged = true;
+      do {
+        nextChanged = lastChanged.get();
+      } while (!lastChanged.compareAndSet(nextChanged, this));
+    }
+  }
+
+  /** Follows the removal of this check from that stack, and returns the next one. */
+  synchronized @Nullable LocalCheck takeNextChanged() {
+    isChanged = false;
+    return nextChanged;
   }
 
   /** Keeps the owner's reply to a report that was sent after {@code timeNs}. */
@@ -117,7 +143,7 @@ final class LocalCheck {
     if ((hasPositionLimits && rows.positionLimit.exists()) || !isPlainId(orderId)) {
       return RiskStatus.OWNER_REQUIRED;
     }
-    hasChanged = true;
+    markChanged();
     BookTotalRows totals = rows.totals;
     if (!balance.tryCharge(
         instrument, quantity, price, orderId, amount, totals.limit.getLong(BookLimit.SEQUENCE))) {

@@ -193,7 +193,7 @@ public final class OrderChecker {
     if (check != null) {
       synchronized (check) {
         check.balance.stopOrders();
-        check.hasChanged = true;
+        check.markChanged();
       }
       awaitRecords(book);
       awaitBalance(check, () -> allowances.findCheck(book) != check);

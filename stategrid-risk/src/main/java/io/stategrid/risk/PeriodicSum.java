@@ -3,6 +3,7 @@ package io.stategrid.risk;
 import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.risk.Hierarchy.Parent;
+import java.util.BitSet;
 
 /**
  * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: it comes
@@ -19,6 +20,7 @@ final class PeriodicSum {
   /** The first {@link #unreadCount} are the books that the running sum lacks. */
   private final long[] books;
 
+  private final BitSet stalePartitions = new BitSet();
   private int unreadCount;
   private WorstCases runningSum = WorstCases.ZERO;
   private boolean hasSum;
@@ -31,7 +33,9 @@ final class PeriodicSum {
     dueNs = firstStartNs;
   }
 
-  /** Continues the running sum, or starts one that is due. Returns whether it has ended. */
+  /**
+   * Continues the running sum, or starts one that is due. Returns whether it has crossed a limit.
+   */
   boolean pollSum(Grid grid, long nowNs) {
     if (unreadCount == 0) {
       if (nowNs - dueNs < 0) {
@@ -44,6 +48,7 @@ final class PeriodicSum {
     if (!addBooks(grid)) {
       return false;
     }
+    boolean wasPastLimit = headroom < 0;
     hasSum = true;
     startNs = runningStartNs;
     dueNs = startNs + INTERVAL_NS;
@@ -53,15 +58,18 @@ final class PeriodicSum {
         Math.min(
             parent.limits().netLimit() - netAmount,
             parent.limits().grossLimit() - runningSum.grossAmount());
-    return true;
+    return wasPastLimit != (headroom < 0);
   }
 
   /** Returns whether the running sum is complete. */
   private boolean addBooks(Grid grid) {
     int staleCount = 0;
+    stalePartitions.clear();
     for (int index = 0; index < unreadCount; index++) {
       long id = books[index];
-      if (grid.tryRead(id, book.rows) == ReadStatus.STALE) {
+      int partitionId = grid.getPartitionId(id);
+      if (stalePartitions.get(partitionId) || grid.tryRead(id, book.rows) == ReadStatus.STALE) {
+        stalePartitions.set(partitionId);
         books[index] = books[staleCount];
         books[staleCount++] = id;
       } else {

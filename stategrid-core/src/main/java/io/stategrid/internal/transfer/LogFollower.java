@@ -104,6 +104,18 @@ public final class LogFollower {
   /** Whether the current snapshot's source has at any time been another member than the primary. */
   private boolean isIndirect;
 
+  /** Whether another primary may have replaced the source's log since the first chunk. */
+  private boolean hasSkippedEpoch;
+
+  /** The epoch of the source's entry at {@link #snapshotEndIndex}. */
+  private int snapshotEndEpoch;
+
+  /**
+   * Whether the source has pushed in this epoch, or {@link #fetch} was called. A primary that has
+   * only sent a fence may lack committed entries that the sink holds.
+   */
+  private boolean mayFetch;
+
   private boolean hasTriedBackup;
   private long[] replicaIds = {};
   private boolean isUrgent;
@@ -154,6 +166,8 @@ public final class LogFollower {
     }
 
     isIndirect |= !isSameSource;
+    hasSkippedEpoch |= epoch > this.epoch + 1;
+    mayFetch &= epoch == this.epoch && sourceMemberId == this.sourceMemberId;
     this.epoch = epoch;
     this.sourceMemberId = sourceMemberId;
     bufferedRanges.clear();
@@ -226,6 +240,7 @@ public final class LogFollower {
    * sink is now known to hold the source's log at least up to the end of that section.
    */
   public boolean offer(LogRange range) {
+    mayFetch = true;
     pushedIndex = Math.max(pushedIndex, range.getLastIndex());
     if (isSuspended) {
       gapEndIndex = Math.max(gapEndIndex, bufferedRanges.add(range));
@@ -266,6 +281,7 @@ public final class LogFollower {
 
   /** Asks the source for whatever follows the sink's position, unless that is under way. */
   public void fetch() {
+    mayFetch = true;
     if (download == null) {
       enqueueRequest();
     }
@@ -559,6 +575,7 @@ public final class LogFollower {
     snapshotEndIndex = Long.MAX_VALUE;
     snapshotStartNs = context.getNowNs();
     applyLimit = -1;
+    hasSkippedEpoch = false;
     isPatch = startsPatch;
     if (isPatch) {
       sink.beginPatch(Objects.requireNonNull(tail));
@@ -586,7 +603,8 @@ public final class LogFollower {
     long asOfIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
       sendChunkRequest(0); // Lets the source free its chunks.
-      if (isIndirect && getDownload().endEpoch != epoch) {
+      snapshotEndEpoch = getDownload().endEpoch;
+      if (isIndirect && snapshotEndEpoch != epoch) {
         restartTransfer();
         return;
       }
@@ -623,7 +641,7 @@ public final class LogFollower {
   private void restartTransfer() {
     abortSnapshot();
     follow(epoch, sourceMemberId);
-    if (sourceMemberId != 0) {
+    if (mayFetch && sourceMemberId != 0) {
       fetch();
     }
   }
@@ -661,6 +679,11 @@ public final class LogFollower {
     if (isLoadingSnapshot()
         && sink.getLastIndex() >= snapshotEndIndex
         && (!isIndirect || sink.getLastEpoch() == epoch)) {
+      if (hasSkippedEpoch && sink.getLastEpoch() != snapshotEndEpoch) {
+        restartTransfer(); // The chunks may hold the writes of discarded entries.
+        return;
+      }
+
       isPatchRefused = !sink.canCompleteSnapshot();
       if (isPatchRefused) {
         restartTransfer();

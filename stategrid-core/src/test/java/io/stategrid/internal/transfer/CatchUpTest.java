@@ -43,7 +43,7 @@ class CatchUpTest {
 
   @AutoClose private final MemoryPool pool = new MemoryPool(Capacities.STANDARD, 0);
   @AutoClose private final MemoryPool gapMemory = new MemoryPool(Capacities.SMALL, 0);
-  private final LogTail log = new LogMemory(pool).createLog(0, 0);
+  private LogTail log = new LogMemory(pool).createLog(0, 0);
   private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
 
   private final List<LogFollower> followers = new ArrayList<>();
@@ -53,6 +53,7 @@ class CatchUpTest {
       new FetchServer(context, _ -> new Source(), (_, _, _, _, _, _, _) -> false);
   private long nowNs;
 
+  private long responderId = MEMBER_ID;
   private int chunkCount = 1;
   private int maxMessagesPerStep = Integer.MAX_VALUE;
 
@@ -152,6 +153,54 @@ class CatchUpTest {
     assertEquals(-1, sink.lastIndex);
   }
 
+  /** Until it pushes, a new primary may still have to adopt the log that the follower holds. */
+  @Test
+  void restartedTransferTakesNothingFromPrimaryThatHasOnlyFenced() {
+    CountingSink sink = addFollower();
+    LogFollower follower = followers.getFirst();
+    sink.lastIndex = -1;
+    chunkCount = 100;
+    appendEntries(10);
+    follower.setReplicas(new long[] {MEMBER_ID}, false);
+    follower.fetch();
+    IntStream.range(0, 6).forEach(_ -> runStep());
+
+    responderId = MEMBER_ID + 1;
+    follower.follow(EPOCH + 1, responderId);
+    assertTrue(follower.isLoadingSnapshot());
+    follower.setReplicas(new long[] {responderId}, true);
+    IntStream.range(0, 50).forEach(_ -> runStep());
+    assertEquals(0, sink.snapshotCount);
+
+    pushEntries(1);
+    IntStream.range(0, 50).forEach(_ -> runStep());
+    assertEquals(1, sink.snapshotCount);
+  }
+
+  /** The follower misses the epoch in which another primary has replaced the source's entries. */
+  @Test
+  void chunkWithDiscardedEntriesCompletesNoSnapshot() {
+    CountingSink sink = addFollower();
+    LogFollower follower = followers.getFirst();
+    sink.lastIndex = -1;
+    chunkCount = 2;
+    appendEntries(10);
+    follower.fetch();
+    IntStream.range(0, 3).forEach(_ -> runStep());
+    appendEntries(5);
+    runStep(); // The last chunk, as of index 15, is now in transit.
+    assertTrue(follower.isLoadingSnapshot());
+
+    log = new LogMemory(pool).createLog(EPOCH, 10);
+    appendEntries(EPOCH + 2, 8);
+    follower.follow(EPOCH + 2, MEMBER_ID);
+    IntStream.range(0, 30).forEach(_ -> runStep());
+
+    assertEquals(1, sink.snapshotCount);
+    assertEquals(18, sink.lastIndex);
+    assertEquals(18, sink.lastChunkIndex, "asOfIndex of the last loaded chunk");
+  }
+
   /** The pushes alone carry the entries, of which the source keeps only the newest 64 MiB. */
   @Test
   void snapshotFetchesNoEntryThatWasPushed() {
@@ -231,8 +280,12 @@ class CatchUpTest {
   }
 
   private void appendEntries(int entryCount) {
+    appendEntries(EPOCH, entryCount);
+  }
+
+  private void appendEntries(int epoch, int entryCount) {
     UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
-    LogEntry.begin(entry, EPOCH, 1, 1, 0, 0);
+    LogEntry.begin(entry, epoch, 1, 1, 0, 0);
     LogEntry.finish(entry, EntryKind.APPLIED, ENTRY_LENGTH - LogEntry.HEADER_LENGTH, ENTRY_LENGTH);
     for (int count = 0; count < entryCount; count++) {
       log.append(entry, 0, ENTRY_LENGTH);
@@ -273,7 +326,7 @@ class CatchUpTest {
         server.onFetch(MEMBER_ID, partitionId, reader);
       } else {
         reader.getBoolean();
-        followers.get(partitionId).onResponse(type, MEMBER_ID, reader);
+        followers.get(partitionId).onResponse(type, responderId, reader);
       }
     }
   }
@@ -342,6 +395,8 @@ class CatchUpTest {
 
   private static final class CountingSink implements LogSink {
     long lastIndex;
+    int lastEpoch = EPOCH;
+    long lastChunkIndex;
     int snapshotCount;
 
     @Override
@@ -349,7 +404,7 @@ class CatchUpTest {
 
     @Override
     public int getLastEpoch() {
-      return lastIndex > 0 ? EPOCH : 0;
+      return lastIndex > 0 ? lastEpoch : 0;
     }
 
     @Override
@@ -361,15 +416,20 @@ class CatchUpTest {
     public void applyEntries(LogRange entries) {
       assertEquals(lastIndex, entries.getPreviousIndex());
       lastIndex = entries.getLastIndex();
+      entries.skipTo(lastIndex);
+      lastEpoch = entries.getPreviousEpoch();
     }
 
     @Override
     public void beginSnapshot(int startEpoch, long startIndex) {
+      lastEpoch = startEpoch;
       lastIndex = startIndex;
     }
 
     @Override
-    public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {}
+    public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
+      lastChunkIndex = SnapshotChunk.getAsOfIndex(buffer, offset);
+    }
 
     @Override
     public void completeSnapshot() {

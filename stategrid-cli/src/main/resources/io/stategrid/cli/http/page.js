@@ -76,7 +76,7 @@ function showLimits(overview) {
   getElement('halt-count').textContent = overview.halted_count > overview.halted.length
     ? `${overview.halted.length} of ${formatNumber(overview.halted_count)} halted books, desks or firm` : '';
   fillTable('halts', [
-    ['Scope', halt => halt.scope.kind === 'firm' ? 'firm' : `${halt.scope.kind} ${halt.scope.name}`],
+    ['Scope', halt => halt.scope.kind === 'firm' ? 'firm' : `${halt.scope.kind} ${halt.scope.name}`, 'name'],
     ['', halt => createHaltBadge(halt.reduce_only)],
     ['Reason', halt => halt.reason],
     ['Since', halt => halt.time_ms === 0 ? '–' : formatTime(halt.time_ms), 'number'],

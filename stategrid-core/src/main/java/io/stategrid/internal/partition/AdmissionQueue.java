@@ -34,10 +34,10 @@ final class AdmissionQueue {
   private static final int SLICES_PER_TICK = 8;
 
   /**
-   * Up to this limit, a slice lasts as long as its backlog has waited for the agent's other work. A
+   * Up to this limit, a backlog is served for as long as it has waited for the agent's other work. A
    * busy backup would otherwise execute too few requests to get their code compiled.
    */
-  private static final long MAX_SLICE_NS = 4_000_000;
+  private static final long MAX_SERVICE_NS = 4_000_000;
 
   /** About a hundred requests, whose rows stay in the cache until they run. */
   private static final int GROUP_BYTES = 4096;
@@ -76,6 +76,7 @@ final class AdmissionQueue {
   private int headOffset;
   private int prefetchedOffset;
   private int tailOffset;
+  private long serviceEndNs;
   private long drainTimeNs;
   private long unmeasuredNs;
   private int lastPartitionId;
@@ -140,7 +141,10 @@ final class AdmissionQueue {
       resumeDeferredMessages();
     }
     if (hasBacklog()) {
-      serveMessages();
+      long nowNs = runner.readClockNs();
+      long waitNs = Math.min(nowNs - Math.min(nowNs, backlogStartNs), MAX_SERVICE_NS);
+      serviceEndNs = nowNs + waitNs;
+      serveMessages(nowNs - waitNs, nowNs + getSliceNs(context));
     }
     wasEmptySinceTick |= !hasBacklog();
     if (isTick) {
@@ -150,11 +154,20 @@ final class AdmissionQueue {
     }
   }
 
-  private void serveMessages() {
+  /** Returns whether the backlog has been served for less time than it had waited. */
+  boolean isServiceDue() {
+    return hasBacklog() && context.getNowNs() < serviceEndNs;
+  }
+
+  /** Serves the backlog for at least one slice, and while that is due until {@code limitNs}. */
+  void continueService(long limitNs) {
     long nowNs = runner.readClockNs();
-    long waitNs = Math.min(nowNs - Math.min(nowNs, backlogStartNs), MAX_SLICE_NS);
-    long endNs = nowNs + Math.max(getSliceNs(context), waitNs);
-    long periodStartNs = nowNs - waitNs;
+    serveMessages(
+        backlogStartNs, Math.max(nowNs + getSliceNs(context), Math.min(serviceEndNs, limitNs)));
+  }
+
+  private void serveMessages(long periodStartNs, long endNs) {
+    long nowNs = runner.getLastClockReadNs();
     int startOffset = headOffset;
     do {
       if (headOffset == prefetchedOffset) {

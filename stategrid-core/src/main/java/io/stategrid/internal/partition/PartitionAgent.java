@@ -238,7 +238,6 @@ public final class PartitionAgent {
     }
     services.hostClocks().detectStep(context.getNowNs());
     admissionQueue.doWork(isTick);
-    services.resultSender().setDrainTimeNs(admissionQueue.getDrainTimeNs());
     if (isTick) {
       requestServer.reportGaps();
       updateRelayRole();
@@ -247,6 +246,21 @@ public final class PartitionAgent {
       services.storage().reportSavedRecords();
       return;
     }
+    replicateAndPublish(state, isTick);
+    while (admissionQueue.isServiceDue()) {
+      // A long service is interrupted for each heartbeat, or every copy would become stale.
+      context.getTransport().flush();
+      admissionQueue.continueService(nextHeartbeatNs);
+      replicateAndPublish(state, true);
+    }
+    readServer.doWork();
+    services.fetchScheduler().doWork();
+  }
+
+  private void replicateAndPublish(ClusterState state, boolean isTick) {
+    // A timestamp that is closed at the time of the cycle's start would be older by the slice.
+    context.advanceTime(context.getTickIntervalNs());
+    services.resultSender().setDrainTimeNs(admissionQueue.getDrainTimeNs());
     cycle.replicateEntries(state, isTick);
     boolean isHeartbeatDue = isTick && context.getNowNs() >= nextHeartbeatNs;
     if (isHeartbeatDue) {
@@ -258,8 +272,6 @@ public final class PartitionAgent {
       services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
     }
     cycle.commitEntries(releaseDelayNs, isHeartbeatDue, getLoadLevel());
-    readServer.doWork();
-    services.fetchScheduler().doWork();
   }
 
   /** Returns whether requests wait, so that {@link #doWork} has work without a further event. */

@@ -37,6 +37,9 @@ final class ResultSender {
   private static final long MIN_TARGET_DRAIN_TIME_NS = 5_000_000;
   private static final int TARGET_DRAIN_TICK_COUNT = 2;
 
+  /** Longer than a result takes. Otherwise an empty queue would admit all windows at once. */
+  private static final long DRAIN_SMOOTHING_NS = 200_000_000;
+
   /** One slow duty cycle overestimates the queue, and must not stop an ordinary load. */
   private static final int MIN_WINDOW_SCALE = 16;
 
@@ -64,6 +67,8 @@ final class ResultSender {
   private final LogRange range = new LogRange();
   private long recentCount;
   private long halvedTimeNs;
+  private long meanDrainTimeNs;
+  private long drainSampleTimeNs;
   private int windowScale = ResultRecord.WHOLE_SHARE;
 
   ResultSender(MemberContext context) {
@@ -161,9 +166,12 @@ final class ResultSender {
 
   /** Sets how long the requests that wait in this member will take. */
   void setDrainTimeNs(long drainTimeNs) {
+    long elapsedNs = Math.min(context.getNowNs() - drainSampleTimeNs, DRAIN_SMOOTHING_NS);
+    drainSampleTimeNs = context.getNowNs();
+    meanDrainTimeNs += (long) ((double) (drainTimeNs - meanDrainTimeNs) * elapsedNs / DRAIN_SMOOTHING_NS);
     long targetNs =
         Math.max(MIN_TARGET_DRAIN_TIME_NS, TARGET_DRAIN_TICK_COUNT * context.getTickIntervalNs());
-    long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(drainTimeNs, targetNs);
+    long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(meanDrainTimeNs, targetNs);
     windowScale = (int) Math.max(scale, MIN_WINDOW_SCALE);
   }
 

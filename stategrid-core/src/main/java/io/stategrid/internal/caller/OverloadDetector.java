@@ -9,6 +9,12 @@ final class OverloadDetector {
   private static final long TARGET_WAIT_NS = 5_000_000;
   private static final long MAX_BURST_NS = 1_000_000_000;
 
+  /**
+   * Longer than a burst. Another backlog can fill a session and hide this overload for that long,
+   * and the two would then take turns.
+   */
+  private static final long OVERLOAD_MEMORY_NS = 3 * MAX_BURST_NS;
+
   private long shortWaitTimeNs;
   private long overloadEndNs;
 
@@ -22,9 +28,18 @@ final class OverloadDetector {
       return false;
     }
     if (nowNs < overloadEndNs || nowNs - shortWaitTimeNs > MAX_BURST_NS) {
-      overloadEndNs = nowNs + MAX_BURST_NS;
+      overloadEndNs = nowNs + OVERLOAD_MEMORY_NS;
       return true;
     }
     return false;
+  }
+
+  /**
+   * Lets an overload of either detector count for both. Otherwise each partition of a window
+   * would first collect a backlog of its own for a second.
+   */
+  void shareOverload(OverloadDetector other) {
+    overloadEndNs = Math.max(overloadEndNs, other.overloadEndNs);
+    other.overloadEndNs = overloadEndNs;
   }
 }

@@ -233,6 +233,9 @@ final class RequestChannel {
       }
       remainingBytes -= context.getWriter().getPosition();
     }
+    if (hasUnsentUpdates()) {
+      overloadDetector.shareOverload(window.overloadDetector);
+    }
     return remainingBytes;
   }
 

@@ -15,6 +15,9 @@ final class SendWindow {
   private static final int MIN_LIMIT_BYTES = 32 << 10;
   private static final int MAX_LIMIT_BYTES = 256 << 10;
 
+  /** One caller of a hot routing key has 30,000 calls a second in flight for 90 ms. */
+  private static final int MAX_SHARE_BYTES = 1 << 20;
+
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
 
@@ -24,6 +27,10 @@ final class SendWindow {
   private static final long SHARE_LIFETIME_NS = 2 * MAX_LATENCY_NS;
 
   final long primaryMemberId;
+
+  /** Knows the latest overload of any partition that uses this window. */
+  final OverloadDetector overloadDetector = new OverloadDetector();
+
   private int limitBytes;
   private int shareBytes;
   private int scale = ResultRecord.WHOLE_SHARE;
@@ -44,7 +51,7 @@ final class SendWindow {
 
   /** Takes the {@code share} of a RESULTS message. */
   void recordShare(int share, long runTimeNs) {
-    shareBytes = Math.min(MAX_LIMIT_BYTES, CLUSTER_BUDGET_BYTES / ResultRecord.WHOLE_SHARE * share);
+    shareBytes = Math.min(MAX_SHARE_BYTES, CLUSTER_BUDGET_BYTES / ResultRecord.WHOLE_SHARE * share);
     shareEndRunTimeNs = runTimeNs + SHARE_LIFETIME_NS;
   }
 

@@ -35,8 +35,8 @@ final class OverloadDetector {
   }
 
   /**
-   * Lets an overload of either detector count for both. Otherwise each partition of a window
-   * would first collect a backlog of its own for a second.
+   * Lets an overload of either detector count for both. Otherwise each partition of a window would
+   * first collect a backlog of its own for a second.
    */
   void shareOverload(OverloadDetector other) {
     overloadEndNs = Math.max(overloadEndNs, other.overloadEndNs);

@@ -15,9 +15,6 @@ final class SendWindow {
   private static final int MIN_LIMIT_BYTES = 32 << 10;
   private static final int MAX_LIMIT_BYTES = 256 << 10;
 
-  /** One caller of a hot routing key has 30,000 calls a second in flight for 90 ms. */
-  private static final int MAX_SHARE_BYTES = 1 << 20;
-
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
 
@@ -51,7 +48,7 @@ final class SendWindow {
 
   /** Takes the {@code share} of a RESULTS message. */
   void recordShare(int share, long runTimeNs) {
-    shareBytes = Math.min(MAX_SHARE_BYTES, CLUSTER_BUDGET_BYTES / ResultRecord.WHOLE_SHARE * share);
+    shareBytes = Math.min(MAX_LIMIT_BYTES, CLUSTER_BUDGET_BYTES / ResultRecord.WHOLE_SHARE * share);
     shareEndRunTimeNs = runTimeNs + SHARE_LIFETIME_NS;
   }
 

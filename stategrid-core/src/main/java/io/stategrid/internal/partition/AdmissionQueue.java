@@ -34,8 +34,8 @@ final class AdmissionQueue {
   private static final int SLICES_PER_TICK = 8;
 
   /**
-   * Up to this limit, a backlog is served for as long as it has waited for the agent's other work. A
-   * busy backup would otherwise execute too few requests to get their code compiled.
+   * Up to this limit, a backlog is served for as long as it has waited for the agent's other work.
+   * A busy backup would otherwise execute too few requests to get their code compiled.
    */
   private static final long MAX_SERVICE_NS = 4_000_000;
 

@@ -168,7 +168,8 @@ final class ResultSender {
   void setDrainTimeNs(long drainTimeNs) {
     long elapsedNs = Math.min(context.getNowNs() - drainSampleTimeNs, DRAIN_SMOOTHING_NS);
     drainSampleTimeNs = context.getNowNs();
-    meanDrainTimeNs += (long) ((double) (drainTimeNs - meanDrainTimeNs) * elapsedNs / DRAIN_SMOOTHING_NS);
+    meanDrainTimeNs +=
+        (long) ((double) (drainTimeNs - meanDrainTimeNs) * elapsedNs / DRAIN_SMOOTHING_NS);
     long targetNs =
         Math.max(MIN_TARGET_DRAIN_TIME_NS, TARGET_DRAIN_TICK_COUNT * context.getTickIntervalNs());
     long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(meanDrainTimeNs, targetNs);

@@ -35,7 +35,7 @@ class SendWindowTest {
   void busyCallerOfLargeClusterGetsItsShareUntilThatExpires() {
     assertEquals(342, countAdmittedCallsWithShare(1, 0));
     assertEquals(1285, countAdmittedCallsWithShare(10, 0));
-    assertEquals(10_923, countAdmittedCallsWithShare(85, 0));
+    assertEquals(2731, countAdmittedCallsWithShare(85, 0));
     assertEquals(342, countAdmittedCallsWithShare(85, 1_000_000_000));
   }
 

@@ -27,7 +27,32 @@ Three members and a client on three cores, of a machine with a load average abov
 | In bursts of 20, with 11 rows (three runs) | p50 1.48 to 1.58 us |
 | The same with 6 rows: halts are read only when a version in the hierarchy's head changes, and terms and position limits only if they can exist | p50 1.09 to 1.19 us; p99 14 to 27 us |
 
-The target is a p99 of 5 us with 99% local. It is not shown: the cores were saturated, and stale copies alone refused 1 to 3%. The scenario runner has no order load yet.
+The target is a p99 of 5 us with 99% local. It is not shown: the cores were saturated, and stale copies alone refused 1 to 3%.
+
+## Under the runner's order load
+
+The first runs of [the order load](order-load.md) collapsed. At full size, `medium-orders.yaml` decided 6.6% of its orders locally, and three quarters of its updates failed; the virtual threads of the fallbacks took 6 cores.
+
+| Cause | Change |
+| --- | --- |
+| A hot book's share of the firm was that of an idle one: about 45 orders, or 45 ms. | An allowance grows to 0.6 s of its demand, up to 1/8 of the book's headroom and 1/32 of a parent's. |
+| Each refill asked for an early sum of the firm, and waiting orders summed it back to back. | A refill starts at 3/4, and asks only below 1/2. Sums start 10 us per book apart. |
+| A periodic sum waited at each stale book in turn, so it could outlast its 2 s, which sent every order to the owners. | It skips stale partitions, and comes back. |
+| A copy that was stale for 1 ms sent its orders to the owners, which made it staler. | The blocking form waits up to 10 ms first. The runner bounds its fallbacks at 64 instead of 4,096. |
+| Random order prices gave the hottest position, by estimate, 700 price levels, and each mark revalues them all. | The runner prices orders on ten ticks. That changes the workload: the cost for each level remains. |
+| The agent ran on a virtual thread, and took every allowance's monitor twice per millisecond. | It has a platform thread, and visits only the allowances that a lock-free stack names. |
+
+The changes were not measured one by one. These runs had three processes on three shared, saturated cores, with 2,000 books and 5,000 updates/s:
+
+| After | Orders/s | Local reads | Local orders | Order p50 | Updates/s acknowledged |
+| --- | --- | --- | --- | --- | --- |
+| The first version | 8,250 | 58% | 2.5% | infinite | 445 |
+| Sizing by demand, and the platform thread | 5,300 | 71% | 24% | 3.6 s | 2,172 |
+| The sums, the wait and the ticks | 5,000 | 82% | 77% | 7.2 us | 4,995 |
+| The stack, at half of the reads | 4,000 | 95% | 93% | 6.6 us | 5,002 |
+
+The local share of orders now follows that of reads. The grid's other threads, mainly this agent, still took 0.19 cores in each process, and the sums were the largest part of its profile. Untried: deriving the desks' sums from the firm's, and one sum for each host.
+With 8 holders, at least 870 of 900 of a book's or the firm's limit is used.
 
 ## Wrong guesses
 

@@ -16,4 +16,5 @@
 - **Check of the fix:** One endpoint with 212,992 bytes in a network namespace sent 9,000 bytes each millisecond to one live and eight unresolved addresses.
   The live one received 6 of 3,000 datagrams with one socket, and all with five. With two unresolved addresses and 200 bytes, one socket lost none either.
   The five-host case was not repeated.
-- **Test:** `UdpEndpointTest.furtherSendSocketsShareThePortButReceiveNothing`. The `EAGAIN` itself needs network namespaces, so no test reaches it.
+- **Test:** `UdpEndpointTest.furtherSendSocketsShareThePortButReceiveNothing`. `datagramsToDeadHostsDropNoneToLiveHost` reaches the `EAGAIN`
+  through a model of the kernel's queues, with 2, 8 and 17 dead hosts.

@@ -19,7 +19,7 @@ import java.nio.file.Path;
  * The system calls of 64-bit Linux that the JDK does not offer, without allocation. An instance
  * holds {@code errno}, so it serves one thread at a time.
  */
-public final class Libc {
+public class Libc {
   public static final int ENOENT = 2;
   public static final int EINTR = 4;
   public static final int EWOULDBLOCK = 11;

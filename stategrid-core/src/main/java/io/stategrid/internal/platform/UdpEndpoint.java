@@ -36,7 +36,7 @@ public final class UdpEndpoint implements DatagramEndpoint {
   /** Not a power of two, so that the slots' first cache lines do not share a cache set. */
   private static final int RECEIVE_SLOT_LENGTH = 65_536 + 256;
 
-  private final Libc libc = new Libc();
+  private final Libc libc;
   private final UnsafeBuffer scratch = new UnsafeBuffer(ByteBuffer.allocateDirect(64));
   private final MessageVector outbound = new MessageVector(SEND_BATCH_SIZE);
   private final MessageVector inbound = new MessageVector(RECEIVE_BATCH_SIZE);
@@ -68,10 +68,11 @@ public final class UdpEndpoint implements DatagramEndpoint {
    * @throws GridException if the address is in use or does not belong to this machine
    */
   public UdpEndpoint(InetSocketAddress bindAddress) {
-    this(bindAddress, REQUESTED_BUFFER_LENGTH);
+    this(bindAddress, REQUESTED_BUFFER_LENGTH, new Libc());
   }
 
-  UdpEndpoint(InetSocketAddress bindAddress, int sendBufferCapacity) {
+  UdpEndpoint(InetSocketAddress bindAddress, int sendBufferCapacity, Libc libc) {
+    this.libc = libc;
     if (bindAddress.isUnresolved()) {
       throw new GridException("bindAddress=" + bindAddress + " does not resolve to an IP address");
     }

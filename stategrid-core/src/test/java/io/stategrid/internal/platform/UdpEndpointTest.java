@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridException;
+import io.stategrid.internal.libc.Libc;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UdpEndpointTest {
+  /** The default of {@code net.core.wmem_max}, and of the queue of an unresolved address. */
+  private static final int DEFAULT_BUFFER_LENGTH = 212_992;
+
   @AutoClose private final UdpEndpoint sender = openEndpoint(0);
   @AutoClose private final UdpEndpoint receiver = openEndpoint(0);
 
@@ -42,7 +49,9 @@ class UdpEndpointTest {
   void furtherSendSocketsShareThePortButReceiveNothing() {
     try (UdpEndpoint shared =
         new UdpEndpoint(
-            new InetSocketAddress(receiver.getLocalAddress().getAddress(), 0), 212_992)) {
+            new InetSocketAddress(receiver.getLocalAddress().getAddress(), 0),
+            DEFAULT_BUFFER_LENGTH,
+            new Libc())) {
       InetSocketAddress address = shared.getLocalAddress();
       byte[] bytes = {'x'};
       int socketCount = 1;
@@ -71,6 +80,34 @@ class UdpEndpointTest {
       }
       assertThrows(GridException.class, () -> new UdpEndpoint(address));
     }
+  }
+
+  /** For 3 s, each millisecond has one datagram to each dead host and one to a live host. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 17})
+  void datagramsToDeadHostsDropNoneToLiveHost(int deadHostCount) {
+    UnresolvedQueueModel kernel = new UnresolvedQueueModel();
+    InetSocketAddress target = receiver.getLocalAddress();
+    byte[] bytes = {'x'};
+    int receivedCount = 0;
+    try (UdpEndpoint endpoint =
+        new UdpEndpoint(
+            new InetSocketAddress(target.getAddress(), 0), DEFAULT_BUFFER_LENGTH, kernel)) {
+      for (int timeMs = 0; timeMs < 3000; timeMs++) {
+        for (int hostIndex = deadHostCount; hostIndex >= 0; hostIndex--) {
+          kernel.hostIndex = hostIndex;
+          endpoint.send(target, bytes, 1, bytes, 0);
+          endpoint.flush();
+        }
+
+        assertEquals(timeMs + 1, kernel.sentCount, "datagrams sent to the live host");
+        while (receivedCount < kernel.sentCount) {
+          receivedCount += receiver.receive((_, _, _) -> {}, 1);
+        }
+      }
+    }
+
+    assertTrue(kernel.refusedCount > 0, "no send buffer was full");
   }
 
   @Test
@@ -134,5 +171,51 @@ class UdpEndpointTest {
 
   private static UdpEndpoint openEndpoint(int port) {
     return new UdpEndpoint(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));
+  }
+
+  /**
+   * Models Linux, which charges a datagram to its socket while it resolves the target's address.
+   * Loopback has no address resolution.
+   */
+  private static final class UnresolvedQueueModel extends Libc {
+    /** An estimate for a short datagram and its kernel structures. */
+    private static final int CHARGE_PER_DATAGRAM = 768;
+
+    private final Map<Integer, ArrayDeque<Long>> descriptorsByHost = new HashMap<>();
+    private final Map<Long, Integer> chargesByDescriptor = new HashMap<>();
+
+    /** The target of the next datagram. Only host 0 is alive. */
+    int hostIndex;
+
+    int sentCount;
+    int refusedCount;
+
+    @Override
+    public int invoke(
+        SystemCall call, long first, long second, long third, long fourth, long fifth) {
+      if (call != SystemCall.SENDMMSG) {
+        return super.invoke(call, first, second, third, fourth, fifth);
+      }
+
+      if (chargesByDescriptor.getOrDefault(first, 0) >= 2 * DEFAULT_BUFFER_LENGTH) {
+        refusedCount++;
+        return -EWOULDBLOCK;
+      }
+
+      if (hostIndex == 0) {
+        sentCount++;
+        return super.invoke(call, first, second, third, fourth, fifth);
+      }
+
+      ArrayDeque<Long> queue =
+          descriptorsByHost.computeIfAbsent(hostIndex, _ -> new ArrayDeque<>());
+      if (queue.size() * CHARGE_PER_DATAGRAM >= DEFAULT_BUFFER_LENGTH) {
+        chargesByDescriptor.merge(queue.removeFirst(), -CHARGE_PER_DATAGRAM, Integer::sum);
+      }
+
+      queue.add(first);
+      chargesByDescriptor.merge(first, CHARGE_PER_DATAGRAM, Integer::sum);
+      return 1;
+    }
   }
 }

@@ -32,6 +32,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Followers and a fetch server with production capacities, whose messages take one step each. */
 class CatchUpTest {
@@ -118,14 +120,15 @@ class CatchUpTest {
     assertEquals(1, sink.snapshotCount);
   }
 
-  @Test
-  void snapshotHasManyChunksInTransit() {
+  @ParameterizedTest
+  @CsvSource({"320, 23", "960, 54"})
+  void snapshotHasManyChunksInTransit(int snapshotChunkCount, int stepCount) {
     CountingSink sink = addFollower();
     sink.lastIndex = -1;
-    chunkCount = 960;
+    chunkCount = snapshotChunkCount;
 
     followers.getFirst().fetch();
-    for (int step = 0; step < 54; step++) {
+    for (int step = 0; step < stepCount; step++) {
       runStep();
     }
 

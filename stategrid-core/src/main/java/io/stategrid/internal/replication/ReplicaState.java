@@ -5,7 +5,6 @@ import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.EntryPacker;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
-import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
 import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.protocol.TableFilter;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * ReplicaPatch} drops conflicting entries. Application threads never read this state.
  */
 public final class ReplicaState implements StoredReplica {
-  private static final int RECOVERY_BATCH_LENGTH = 56_000;
-
   private final int partitionId;
   private final ReplicaRows rows;
   private final WriteBatch batch;
@@ -52,10 +49,6 @@ public final class ReplicaState implements StoredReplica {
 
   private @Nullable Consumer<ReplicaState> recoverySweeper;
   private @Nullable LogTail recoveredLog;
-  private @Nullable BackupApplier recoveryApplier;
-
-  /** The bytes of {@link #recoveredLog} that are not applied. A record holds too few to batch. */
-  private int recoveredPendingLength;
 
   /**
    * Creates a state that keeps the last entries that are read from disk. After a restart of all
@@ -68,8 +61,6 @@ public final class ReplicaState implements StoredReplica {
     ReplicaState state = new ReplicaState(partitionId, memory);
     state.recoveryMemory = logMemory;
     state.recoverySweeper = sweeper;
-    state.recoveryApplier = new BackupApplier(memory);
-    state.pendingApplier = state::applyRecoveredEntries;
     return state;
   }
 
@@ -90,7 +81,7 @@ public final class ReplicaState implements StoredReplica {
 
   @Override
   public long getLastIndex() {
-    return recoveredLog == null ? lastIndex : recoveredLog.getLastIndex();
+    return lastIndex;
   }
 
   /** Returns whether the last entry is a seal, after which its epoch has no entry anywhere. */
@@ -100,11 +91,9 @@ public final class ReplicaState implements StoredReplica {
 
   /** Ends the recovery, and returns a log tail that ends at this state. The caller closes it. */
   LogTail takeLog(LogMemory logMemory) {
-    applyRecoveredEntries();
     LogTail log = recoveredLog != null ? recoveredLog : logMemory.createLog(lastEpoch, lastIndex);
     recoveryMemory = null;
     recoverySweeper = null;
-    recoveryApplier = null;
     recoveredLog = null;
     unsweptWriteCount = 0;
     return log;
@@ -156,43 +145,21 @@ public final class ReplicaState implements StoredReplica {
   }
 
   private void applyPlainEntries(DirectBuffer buffer, int offset, int length) {
-    if (recoveryMemory == null) {
-      batch.begin();
-      try {
-        addEntries(buffer, offset, length, null);
-      } finally {
-        batch.end();
+    if (recoveryMemory != null) {
+      if (recoveredLog == null) {
+        recoveredLog = recoveryMemory.createLog(lastEpoch, lastIndex);
       }
-
-      return;
+      recoveredLog.append(buffer, offset, length);
     }
-
-    if (recoveredLog == null) {
-      recoveredLog = recoveryMemory.createLog(lastEpoch, lastIndex);
+    batch.begin();
+    try {
+      addEntries(buffer, offset, length, null);
+    } finally {
+      batch.end();
     }
-
-    recoveredLog.setEvictionLimit(lastIndex);
-    recoveredLog.append(buffer, offset, length);
-    recoveredPendingLength += length;
-    if (recoveredPendingLength >= RECOVERY_BATCH_LENGTH) {
-      applyRecoveredEntries();
+    if (recoverySweeper != null) {
+      recoverySweeper.accept(this);
     }
-  }
-
-  private void applyRecoveredEntries() {
-    if (recoveredLog == null || recoverySweeper == null) {
-      return;
-    }
-
-    LogRange range = new LogRange();
-    while (lastIndex < recoveredLog.getLastIndex()) {
-      recoveredLog.read(lastIndex, recoveredLog.getLastIndex(), range);
-      addEntries(range.getBuffer(), range.getOffset(), range.getLength(), recoveryApplier);
-    }
-
-    recoveredPendingLength = 0;
-    recoveredLog.setEvictionLimit(Long.MAX_VALUE);
-    recoverySweeper.accept(this);
   }
 
   /**

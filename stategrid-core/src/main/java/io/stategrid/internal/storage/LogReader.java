@@ -35,15 +35,6 @@ final class LogReader {
     endPosition = position;
   }
 
-  /** Like {@link #seek}, but keeps the bytes that have been read if they include that record. */
-  void skipTo(long position) {
-    if (position >= endPosition && position <= windowPosition + window.position()) {
-      endPosition = position;
-    } else {
-      seek(position);
-    }
-  }
-
   /**
    * Returns the next record, or null if it is missing or corrupt.
    *

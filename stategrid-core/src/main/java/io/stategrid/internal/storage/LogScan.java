@@ -29,9 +29,6 @@ final class LogScan {
   /** For each partition, the positions of its chunks since its last CHECKPOINT record. */
   private final LongArrayList[] chunkPositions;
 
-  /** For each partition, the positions of the chunks of its checkpoint. */
-  private final long[][] checkpointChunkPositions;
-
   private final NavigableMap<Long, Long> gapEndsByStart = new TreeMap<>();
   private final BitSet partitionsWithLostCheckpoint = new BitSet();
   private final BitSet incompletePartitions;
@@ -64,7 +61,6 @@ final class LogScan {
     startPosition = manifest.startPosition();
     checkpoints = new Checkpoint[partitionCount];
     basePositions = new long[partitionCount];
-    checkpointChunkPositions = new long[partitionCount][0];
     chunkPositions = new LongArrayList[partitionCount];
     Arrays.setAll(chunkPositions, _ -> new LongArrayList());
     incompletePartitions = (BitSet) manifest.incompletePartitions().clone();
@@ -89,11 +85,6 @@ final class LogScan {
 
   @Nullable Checkpoint getCheckpoint(int partitionId) {
     return checkpoints[partitionId];
-  }
-
-  /** Returns the ascending positions of the checkpoints' chunks, and of some abandoned ones. */
-  long[] listChunkPositions() {
-    return Arrays.stream(checkpointChunkPositions).flatMapToLong(Arrays::stream).sorted().toArray();
   }
 
   /** Returns the end of a partition's last CHECKPOINT or DISCARD record that takes effect, or 0. */
@@ -220,8 +211,6 @@ final class LogScan {
   private void setBase(int partitionId, @Nullable Checkpoint checkpoint, long recordEnd) {
     checkpoints[partitionId] = checkpoint;
     basePositions[partitionId] = recordEnd;
-    checkpointChunkPositions[partitionId] =
-        checkpoint == null ? new long[0] : chunkPositions[partitionId].toLongArray();
     partitionsWithLostCheckpoint.clear(partitionId);
   }
 }

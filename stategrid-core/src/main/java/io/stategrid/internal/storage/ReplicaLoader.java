@@ -57,23 +57,14 @@ final class ReplicaLoader<S extends StoredReplica> {
         startPosition = Math.min(startPosition, checkpoint.position());
       }
     }
-    for (long position : scan.listChunkPositions()) {
-      reader.skipTo(position);
-      replayRecords(LogRecord.CHUNK, position + 1);
-    }
-
-    reader.seek(startPosition);
-    replayRecords(LogRecord.ENTRIES, scan.getEndPosition());
+    replayRecords(LogRecord.CHUNK, startPosition);
+    replayRecords(LogRecord.ENTRIES, startPosition);
     truncatedPartitions.or(scan.getPartitionsWithLostCheckpoint());
     for (S replica : replicas) {
       PartitionLog partition = partitions[replica.getPartitionId()];
       if (partition.replica == null) {
         continue;
       }
-      if (!tryApply(replica, replica::applyPendingEntries)) {
-        continue;
-      }
-
       partition.appendedIndex = replica.getLastIndex();
       partition.recoveredIndex = replica.getLastIndex();
       if (!replica.isConsistent()) {
@@ -103,9 +94,9 @@ final class ReplicaLoader<S extends StoredReplica> {
     return Arrays.stream(appliedPositions).boxed().toList();
   }
 
-  /** Replays the records that start between the reader's position and {@code endPosition}. */
-  private void replayRecords(byte type, long endPosition) throws IOException {
-    while (reader.getEndPosition() < endPosition) {
+  private void replayRecords(byte type, long startPosition) throws IOException {
+    reader.seek(startPosition);
+    while (reader.getEndPosition() < scan.getEndPosition()) {
       LogRecord record = reader.readRecord();
       if (record == null) {
         long gapEnd = scan.getGapEnd(reader.getEndPosition());
@@ -121,21 +112,14 @@ final class ReplicaLoader<S extends StoredReplica> {
           && record.getType() == type
           && record.getGeneration() == partition.generation
           && reader.getRecordPosition() >= partition.checkpointPosition) {
-        tryApply(replica, () -> replayRecord(record, partition, replica));
+        try {
+          replayRecord(record, partition, replica);
+        } catch (GridException e) {
+          throw e;
+        } catch (RuntimeException e) {
+          dropReplica(replica, e);
+        }
       }
-    }
-  }
-
-  /** Drops {@code replica} and returns false if it rejects what {@code action} passes to it. */
-  private boolean tryApply(StoredReplica replica, Runnable action) {
-    try {
-      action.run();
-      return true;
-    } catch (GridException e) {
-      throw e;
-    } catch (RuntimeException e) {
-      dropReplica(replica, e);
-      return false;
     }
   }
 

@@ -6,6 +6,7 @@ import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
 import io.stategrid.internal.log.LogTail;
+import io.stategrid.internal.log.SnapshotChunk;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.store.MemoryPool;
 import io.stategrid.internal.transfer.LogSink;
@@ -37,6 +38,7 @@ public final class Replica implements LogSink {
   private final ExpiryReader expiry;
   private final BackupApplier applier;
   private final LogRange range = new LogRange();
+  private final ReplayedDeletes replayedDeletes = new ReplayedDeletes();
   private Content content;
   private @Nullable Content loadingContent;
   private boolean isAttached;
@@ -185,6 +187,8 @@ public final class Replica implements LogSink {
       loadingContent.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
       if (patch != null) {
         ReplicaPatch.collectKeys(entries, true, patch.deletedKeys());
+      } else {
+        replayedDeletes.addEntries(entries);
       }
       return;
     }
@@ -226,7 +230,16 @@ public final class Replica implements LogSink {
 
   @Override
   public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
-    getNewestContent().state().loadSnapshotChunk(buffer, offset, length);
+    ReplicaState state = getNewestContent().state();
+    state.loadSnapshotChunk(buffer, offset, length);
+    boolean isLast = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST);
+    replayedDeletes.repeatDeletes(
+        state.getRows(), isLast ? Long.MAX_VALUE : SnapshotChunk.getAsOfIndex(buffer, offset));
+  }
+
+  @Override
+  public boolean acceptsOlderChunks() {
+    return patch == null;
   }
 
   @Override
@@ -244,6 +257,7 @@ public final class Replica implements LogSink {
       replaced = new Content(loaded.state(), replaced.log());
     }
     loadingContent = null;
+    replayedDeletes.clear();
     patch = null;
     pendingLength = 0;
     attachStorage();
@@ -254,6 +268,7 @@ public final class Replica implements LogSink {
   public void abortSnapshot() {
     Objects.requireNonNull(loadingContent).close();
     loadingContent = null;
+    replayedDeletes.clear();
     patch = null;
   }
 

@@ -276,7 +276,13 @@ public final class ReplicaState implements StoredReplica {
       callers.decode(new UnsafeBuffer(encodedCallers.byteArray(), 0, encodedCallersLength));
       encodedCallers = null;
     }
-    SnapshotChunk.loadRows(buffer, offset, length, batch, rows::apply);
+    rows.setKeepingNewerRows(true);
+    try {
+      SnapshotChunk.loadRows(buffer, offset, length, batch, rows::apply);
+    } finally {
+      rows.setKeepingNewerRows(false);
+    }
+
     expiredVersions.clear();
     if (SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST)) {
       snapshotEndIndex = SnapshotChunk.getAsOfIndex(buffer, offset);

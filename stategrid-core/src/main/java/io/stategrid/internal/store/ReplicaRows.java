@@ -18,6 +18,7 @@ public final class ReplicaRows extends PartitionRows {
 
   private static final int SAMPLE_SEGMENT_COUNT = 8;
 
+  private boolean isKeepingNewerRows;
   private long rowCount;
   private long byteCount;
 
@@ -177,6 +178,12 @@ public final class ReplicaRows extends PartitionRows {
     return getTables().stream().filter(table -> !table.isEmpty()).mapToInt(RowTable::getTableId);
   }
 
+  /** While this is set, {@link #apply} does not replace a row that has a higher version. */
+  public void setKeepingNewerRows(boolean isKeeping) {
+    flushWrites();
+    isKeepingNewerRows = isKeeping;
+  }
+
   /** Extrapolates the number of rows of a table from its first segments. */
   public long estimateRowCount(int tableId) {
     RowTable table = findTable(tableId);
@@ -212,6 +219,12 @@ public final class ReplicaRows extends PartitionRows {
 
   @Override
   void performWrite(RowWrite write) {
+    if (isKeepingNewerRows
+        && write.slot != Segment.NO_SLOT
+        && Slot.getVersion(write.slot) > write.version) {
+      return;
+    }
+
     if (write.slot != Segment.NO_SLOT) {
       uncountRow(write.slot);
     }

@@ -34,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each request for entries asks for twice as many as have been pushed since the previous one, so
  * a follower catches up at any rate of updates.
  *
- * <p>During a snapshot, the pushed entries are buffered, and applied up to the index at which the
- * last loaded chunk was written: a later chunk then overwrites no newer row. So a snapshot of any
- * duration needs the source's log tail only to repair a gap (I20).
+ * <p>During a snapshot, the follower keeps applying the pushed entries, so a snapshot of any
+ * duration needs the source's log tail only to repair a gap (I20). For a copy or a patch, whose
+ * chunks would overwrite newer rows, it buffers the entries that are newer than the last loaded
+ * chunk.
  *
  * <p>A replica takes the chunks from a backup if it can, and keeps their source when the primary
  * changes. Such a snapshot counts only if both the source's log at the last chunk and the sink's
@@ -495,14 +496,13 @@ public final class LogFollower {
 
   /** If the buffer is full, the gap also takes in what is pushed until the response arrives. */
   private long getUntilIndex(long minEntryCount) {
-    if (download != null) {
-      return Math.min(gapEndIndex, applyLimit);
+
+    if (gapEndIndex <= sink.getLastIndex() || (isLoadingSnapshot() && download == null)) {
+      return applyLimit;
     }
 
-    if (gapEndIndex <= sink.getLastIndex() || isLoadingSnapshot()) {
-      return Long.MAX_VALUE;
-    }
-    return bufferedRanges.hasOverflowed() ? gapEndIndex + minEntryCount : gapEndIndex;
+    return Math.min(
+        applyLimit, bufferedRanges.hasOverflowed() ? gapEndIndex + minEntryCount : gapEndIndex);
   }
 
   private void onChunk(long memberId, MessageReader reader, boolean isAwaited, boolean isRouted) {
@@ -616,7 +616,7 @@ public final class LogFollower {
       applyBufferedRanges();
       fetch();
     } else if (!SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.CALLERS)) {
-      applyLimit = asOfIndex;
+      applyLimit = sink.acceptsOlderChunks() ? Long.MAX_VALUE : asOfIndex;
     }
   }
 
@@ -694,21 +694,28 @@ public final class LogFollower {
       Counter replicaCounter = isPatch ? Counter.REPLICA_PATCHES : Counter.REPLICA_SNAPSHOTS;
       context.increment(isCopy ? Counter.COPY_SNAPSHOTS : replicaCounter);
       sink.completeSnapshot();
-      LOGGER.log(
-          Level.DEBUG,
-          () ->
-              "loaded a snapshot: partitionId=%d isCopy=%b isPatch=%b chunkCount=%d durationMs=%d"
-                  .formatted(
-                      partitionId,
-                      isCopy,
-                      isPatch,
-                      loadedChunkCount,
-                      (context.getNowNs() - snapshotStartNs) / 1_000_000));
+      logSnapshot("loaded");
     }
+  }
+
+  private void logSnapshot(String outcome) {
+    LOGGER.log(
+        Level.DEBUG,
+        () ->
+            "%s a snapshot: partitionId=%d isCopy=%b isPatch=%b chunkCount=%d durationMs=%d missingEntryCount=%d"
+                .formatted(
+                    outcome,
+                    partitionId,
+                    isCopy,
+                    isPatch,
+                    loadedChunkCount,
+                    (context.getNowNs() - snapshotStartNs) / 1_000_000,
+                    pushedIndex - sink.getLastIndex()));
   }
 
   private void abortSnapshot() {
     if (isLoadingSnapshot()) {
+      logSnapshot("abandoned");
       snapshotEndIndex = NO_SNAPSHOT;
       closeDownload();
       sink.abortSnapshot();

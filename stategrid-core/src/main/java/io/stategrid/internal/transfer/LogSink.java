@@ -45,6 +45,11 @@ public interface LogSink {
 
   void loadSnapshotChunk(DirectBuffer buffer, int offset, int length);
 
+  /** Returns whether the current snapshot's chunks may follow entries that are newer than them. */
+  default boolean acceptsOlderChunks() {
+    return false;
+  }
+
   /** Returns false if the loaded patch does not suffice, so that a whole snapshot is needed. */
   default boolean canCompleteSnapshot() {
     return true;

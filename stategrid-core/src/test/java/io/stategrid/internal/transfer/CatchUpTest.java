@@ -224,6 +224,21 @@ class CatchUpTest {
   }
 
   @Test
+  void replicaKeepsPaceWithPushesWhileItsChunksWait() {
+    CountingSink sink = addFollower();
+    sink.lastIndex = -1;
+    sink.acceptsOlderChunks = true;
+    chunkCount = 4000;
+    followers.getFirst().fetch();
+    IntStream.range(0, 6).forEach(_ -> runStep());
+
+    IntStream.range(0, 100).forEach(_ -> pushEntries(400));
+
+    assertTrue(followers.getFirst().isLoadingSnapshot());
+    assertEquals(log.getLastIndex(), sink.lastIndex);
+  }
+
+  @Test
   void lateSnapshotDoesNotUndoEntriesThatHaveArrivedSince() {
     CountingSink sink = addFollower();
     sink.lastIndex = -1;
@@ -401,6 +416,12 @@ class CatchUpTest {
     int lastEpoch = EPOCH;
     long lastChunkIndex;
     int snapshotCount;
+    boolean acceptsOlderChunks;
+
+    @Override
+    public boolean acceptsOlderChunks() {
+      return acceptsOlderChunks;
+    }
 
     @Override
     public void flushWrites() {}

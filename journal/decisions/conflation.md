@@ -51,3 +51,15 @@ By calculation, the new format alone gives about 1,150 bytes per update, so it a
 `tuned-figures.md` has the firm's load with a listener, which is the new format without conflation.
 
 The share of omitted writes rises with the length of a duty cycle, so an overloaded cluster becomes more efficient.
+
+## The gain of conflating by table
+
+The time for which a copy decodes, appends and promotes an update, by [the method of the promotion entry](promotion.md#method). One run, in which the three builds alternated 60 times.
+
+| Tables that are not conflated | 400 updates a tick, ns | 1,920 updates a tick, ns |
+| --- | --- | --- |
+| None | 314 | 352 |
+| Limits, as with a listener on them | 294 | 374 |
+| All, as such a listener caused before | 371 | 508 |
+
+So with that listener it saves every copy 21 to 26%. The first two rows differ by the noise.

@@ -226,3 +226,26 @@ Still cold in a standby are `FrameAgeMonitor` and the relay's receive path, whic
 
 **An owner can keep the lead for long after a slow start.** In 9 of 20 starts of that benchmark on 4 vCPUs, the owner still led when the run ended after 12 s, with a sibling as its standby. The benchmark waits for that handover, which explains its timeouts.
 The probable cause is that `isClearlyHigher` refuses a successor whose pause count is at the limit, and the count takes 20 to 80 s to fall below it. The 30 s rule used to cut that short, if another sibling had not paused. This is open.
+
+## The owner's lead, and ordinary pauses
+
+**The owner kept the lead because pauses were forgotten too slowly.** Two long pauses of a sibling during its start made it a refused successor for up to 80 s. The count now returns to zero after 5 s without a pause, which also replaces
+its decay. `HostCopyTest.ownerGivesTheCopyToASiblingSoonAfterItsSlowStart` fails without that. The outage benchmark was not run again.
+
+**A takeover of the copy begins with one of the relay,** whose timeout decays to 5 ms. `medium.yaml` on a quiet machine, one run each; the counts include the start:
+
+| Least timeout of the writer; time slice | Takeovers of a copy; of a relay | Duplicate requests | Local reads, % | Update p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| 5 ms; 0.2 ms | 5; 24 | 39,200 | 98.9 | 16.8; 81 |
+| 5 ms; 1.5 ms | 5; 14 | 14,500 | 98.5 | 16.0; 79 |
+| 50 ms; 0.2 ms | 1; 7 | 7,600 | 98.7 | 15.5; 101 |
+| 50 ms; 1.5 ms | 1; 6 | 5,700 | 99.0 | 13.4; 40 |
+
+A long timeout removes the takeovers, but no run shows that they still cost much: the longest stalls were collections of up to 75 ms. **The writer's least timeout is 20 ms.** With 25 ms, a longer pause refused reads for 30 ms or more,
+which two fault tests forbid, and the table did not justify a weaker limit. A crash is still detected by the kernel's lock. Two comparisons with injected pauses of 20 ms on 4 cores were saturated or disturbed, and showed nothing.
+
+| Earlier change without a figure | Measurement | Result |
+| --- | --- | --- |
+| A standby uses the overlay | In the traced runs above, a stall of a writer outside a collection lasted at most 30 ms; the takeovers before it had taken 45 to 139. Not alternated. | Kept |
+| The gap buffers are populated ahead | The first use of 60 blocks takes 0.36, 0.27 and 0.39 ms, against 5.8, 0.66 and 0.64, on a machine with free huge pages | Kept |
+| The relay's timeout jumps to 20 ms after one late heartbeat | In simulation, ten pauses of 14 ms cause one takeover instead of two. It now matters only for a relay that writes no shared copy. | Kept; small |

@@ -56,3 +56,15 @@ in the run before. Other runs of the same code were worse, so the machine's othe
 
 Members without replicas still wake 4 to 20 ms late about once a second in all, and the first compaction still runs cold
 code. An idle agent keeps ticking, because a copy that is not kept fresh cannot answer the first read locally.
+
+## With the event-driven agent
+
+Three members in one JVM, each agent pinned to a virtual core of its own, 100,000 updates/s, the adaptive release delay, and 3 s after a warm-up. Three alternating runs on a shared machine.
+
+| Setting | Update p50, ms | p99, ms | Local reads, % | Core of an agent | Packets/s |
+| --- | --- | --- | --- | --- | --- |
+| Neither | 2.61, 1.78, 2.34 | 17, 3.8, 14 | 99.95, 99.94, 99.96 | 65% | 22,000 |
+| `poll_when_pinned` | 1.14, 0.76, 1.02 | 3.8, 3.6, 3.1 | 99.98, 99.94, 99.68 | 100% | 64,000 |
+| `busy_spin` | 0.69, 0.46, 1.04 | 4.5, 14, 4.3 | 99.92, 99.95, 99.96 | 100% | 96,000 to 131,000 |
+
+Both still gain under load, where the default sends in batches, so both stay.

@@ -122,3 +122,24 @@ reads, which matters more than 1 ms of update latency. It falls about 550 ms aft
 99.65 to 99.77% local reads instead of 99.46 to 99.56, at a p50 of 2.6 ms instead of 1.4. This tuning was not run on real processes.
 
 On that machine, 99.9% would need a delay of about 7 ms. A p99 of 5 ms with it is a matter of stalls, and not of the policy.
+
+## Why the delay stays near 10 ms at full size
+
+A temporary trace recorded each duty cycle that began or ended 1.5 ms late, with the thread's CPU time, its time in the run queue, and the JVM's safepoints. Six runs of `medium.yaml` at `4b2aa8bf`, on a quiet machine with 24 of 32 vCPUs busy.
+The median delay was 7 to 14 ms in each second.
+
+| Cause, in the default run | Count in 12 s, over six processes | Duration |
+| --- | --- | --- |
+| An owner wakes late | 886 | Mostly 3 to 5 ms, which is the scheduler's tick of 4 ms |
+| A writer wakes late | 494 | The same |
+| An owner computes in the partitions' step, before its frame is sent | 1,082 | 1.5 to 10 ms |
+| An owner is preempted in that step | 533 | The same |
+| Collections, in all 24 processes | 5 | 6 to 75 ms |
+
+**I had expected collections or the policy.** But a frame passes three agents, each of which waits in the run queue for 10 to 30% of the time, and one or two such waits make the delay. A fixed delay of 4 ms gave 80% local reads, and still an update p50 of 9.9 ms.
+So no estimator reaches a p99 of 5 ms at that utilization, and the monitors were not merged: `CongestionMonitor` sets leases and transfer rates, and never the delay.
+
+The agent asked for a time slice of 0.2 ms, which ends within most duty cycles under load. With 1.5 ms, the time in the run queue fell from 21 and 19% to 13 and 10% for writers, from 17 and 13% to 11 and 10% for owners, and from 18 and 17% to 8 and 6% for standbys.
+Update p50 fell from 16.8 and 15.5 ms to 16.0 and 13.4, in two pairs of runs. The slice is now 1.2 ms, because it must be below the default, which is 1.4 ms on two cores.
+
+Not built: an owner that sends its frames to the other hosts itself. It would remove one of the three agents in clusters of up to 16 hosts, for about 0.5 cores in `medium.yaml`, and needs the relay's detours in every owner.

@@ -10,9 +10,10 @@ import io.stategrid.internal.protocol.MemberContext;
  * the {@link SpinPolicy} expects one and a closed-loop caller gains from it.
  *
  * <p>With {@code poll_when_pinned}, a primary that is executing requests and has been pinned to one
- * core also polls between its batches. That halves the update latency under load on a fast network
- * (journal/decisions/polling.md). It is off by default because it starves any other thread on that
- * core; turn it on when the core is reserved for the agent.
+ * core also polls between its batches. That halves the median update latency under load on a fast
+ * network. With {@code busy_spin} the agent never sleeps, which cuts it to about a third. Both are
+ * off by default because they take a whole core, and starve any other thread on it. Turn one on
+ * when a core is reserved for the agent. journal/decisions/polling.md has the measurements.
  */
 final class IdlePolicy {
   /** Each duty cycle sends a packet to each neighbour for which anything is waiting. */

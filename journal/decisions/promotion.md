@@ -34,6 +34,7 @@ One run each, unless noted.
 | Three lines of each home slot, then five more for displaced rows | +4% | -1% | Removed |
 | Load the slot of the twelfth next row within the loop that writes | +53% | +62% | Removed. A load that misses stays in the reorder buffer, which holds only a few rows' instructions. |
 | Batches of 48 or 512 rows instead of 128 | -6%, -10% | 0%, -2% | Not kept: the unchanged steps of the medium case moved as much. |
+| Promote only every 20 ms, as a standby could; three runs on a disturbed machine | -9%, -9%, -6% | | Not kept: 0.1 cores for six standbys, against bursts of over 1 ms in processes that also submit updates. |
 | One load of a row's tag, and no branch for its routing key; two runs | -2%, +5% | -2%, -3% | Removed |
 
 **My wrong guess was that whole passes dominate, so that removing one would halve the cost.** The profile is flat: waiting for slots takes 21%, for the overlay's own lines 11%, and for the tables' roots 4%. No other method exceeds 5%.

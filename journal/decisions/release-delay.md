@@ -123,6 +123,17 @@ reads, which matters more than 1 ms of update latency. It falls about 550 ms aft
 
 On that machine, 99.9% would need a delay of about 7 ms. A p99 of 5 ms with it is a matter of stalls, and not of the policy.
 
+## The last tuning, with real agents
+
+Three hosts of two members in one JVM on 4 shared vCPUs, with 50,000 updates and 300,000 reads a second. Three alternating runs, each the mean of four windows of 3 s. The last run of the shipped tuning was probably disturbed by a build.
+
+| Tuning | Local reads, % | Update p50, ms |
+| --- | --- | --- |
+| Third of 32 windows; the last 12 | 99.75, 99.74, 99.70 | 4.2, 4.6, 4.7 |
+| **Third of 64; the last 20** | 99.86, 99.89, 99.40 | 5.1, 6.1, 8.7 |
+
+In the first two pairs it halves the stale reads for 1 to 1.5 ms, as the replay had predicted, so it stays.
+
 ## Why the delay stays near 10 ms at full size
 
 A temporary trace recorded each duty cycle that began or ended 1.5 ms late, with the thread's CPU time, its time in the run queue, and the JVM's safepoints. Six runs of `medium.yaml` at `4b2aa8bf`, on a quiet machine with 24 of 32 vCPUs busy.

@@ -39,7 +39,7 @@ abstract sealed class RecordRing permits PendingRing, UndoRing {
   RecordRing(PoolMemory memory, long address, int capacity) {
     this.memory = memory;
     limitAddress = address;
-recordsAddress = memory.getAddress(0);
+    recordsAddress = memory.getAddress(0);
 
     wordCount = capacity / Long.BYTES;
   }

@@ -36,6 +36,7 @@ nanoseconds, but the absolute figures are inflated by the shared caches. All are
   concurrent reads, which leaves the store free to order them.
 - A `RowHandle` is a row with a fixed routing key and key. **It is no faster than a kept `Row`.** The prototype gained 48 to 101 ns by skipping a directory
   and tags, which the flat tables no longer have; a cached slot showed no clear gain (commit `12fb8f7a`, removed by `fe38b71d`). The handle's use is that its key cannot be paired with the wrong routing key.
+  [A later design](direct-reads.md) does gain, for any row that keeps its key.
 
 ## What is missed
 

@@ -43,3 +43,27 @@ with the partition count or the release delay.
 **Both targets are missed.** The caller's code is still about 30% of that agent, so 700 to 1,000 ns against 300. Submitting and polling are unchanged at 300 to
 520 ns against 200. Neither allocates. The time is in cache misses: an update and its channel are about ten lines, which are visited three times, milliseconds
 apart, by a thread that sleeps in between. One ring for all partitions, in order of submission, would make those accesses sequential. It was not built.
+
+## What the prefetching gains, and a session without reference stores
+
+One JVM with an owner and a plain member for each build, which alternate every 120 ms. The caller sleeps 0.47 ms between cycles. Thread CPU ns for each update, in three runs.
+
+| The caller's agent | 8 updates a cycle | 64 updates a cycle |
+| --- | --- | --- |
+| As it is | 5,526, 5,401, 6,932 | 1,251, 1,417, 1,457 |
+| Without the prefetching of results and deliveries | 6,131, 5,792, 7,625 | 1,266, 1,575, 1,633 |
+| Without that of submissions too | 6,283, 6,268, 7,470 | 1,549, 1,731, 1,615 |
+
+Both stay. At the lower rate, most of the time is the agent's wake-ups.
+
+A profile showed the submitting thread waiting in the memory fences of G1's write barrier, so the session's queue and free list were rebuilt with indexes. **The guess was wrong:**
+the fence only waits for a cache miss, which the next fence then waits for instead.
+
+| Submitting and polling | 8 updates a cycle | 64 updates a cycle |
+| --- | --- | --- |
+| As it is | 561, 570, 569 | 306, 552, 403 |
+| Indexes instead of references | 838, 689, 761 | 439, 679, 560 |
+| And one submission takes the cache lines of the next seven | 630, 646, 555 | 354, 471, 428 |
+
+Neither is kept. At full size, submitting and polling take about 1.05 us, so the target of 0.7 is missed there; the rest of `update_caller_cpu_ns` is the runner's. Rings of bytes in both directions would save
+about 0.35 cores by estimate. They were not built, because a session's ring would lose the order between one thread's session updates and its futures.

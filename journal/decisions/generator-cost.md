@@ -57,3 +57,20 @@ A read that is answered by a repetition does not count as local.
 The load thread sleeps 0.47 ms in `medium.yaml`, for about half of its time. By calculation, an update waits for it twice: 0.25 ms on average, and at most 1 ms.
 The thread now also polls just before it sleeps, which is free and removes at most 0.1 ms. Anything more costs wake-ups: a process has a completion every 60 us,
 so waking for each is a shorter cycle. Taking the acknowledgement's time from the agent would be free, but is not what a caller sees.
+
+## Drawing ahead, and completions in batches
+
+`medium.yaml` on 32 vCPUs, alternately with `e278bf12`. The steps were timed together, except as stated.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Generator and checks, ns for each read | 93, 90, 86 | 63, 61, 61 |
+| The caller's thread, us for each update, with the product's part | 5.4, 4.4, 3.4 | 3.3, 2.7, 2.8 |
+
+- Keys are drawn 4,096 at a time, in the same order. The sampler's and the books' tables have 600 cache lines, and a cycle has only 390 reads, after a sleep that has evicted them.
+- A row's floor is located while its read waits for memory, and all floors are loaded just before the check. The check no longer branches on the table or on a rising floor.
+- A snapshot needs no ticket. One local read in 64 is timed instead of one in 16, which leaves 300,000 samples a second.
+- Up to 16 completions are polled, and their state is loaded together. They share one end time, which is read before any of them is processed, so the staleness check is no weaker.
+- A `SplittableRandom` for each hash, and a buffer for each histogram's encoding, were most of a worker's allocation.
+
+**The target of 50 ns is missed.** Drawing still takes about 36 ns, and the floors' cache misses 16.

@@ -28,6 +28,9 @@ public final class CopyWriter {
   /** The writer runs at least once in a tick. After this many without that, it is late. */
   private static final int HEARTBEAT_TICK_COUNT = 3;
 
+  /** A longer interval is a pause or an idle time, and predicts nothing. */
+  private static final long MAX_PROMOTION_LEAD_NS = 1_000_000;
+
   private final MemberContext context;
   private final CopyMemory memory;
   private final WriteBatch writeBatch;
@@ -37,6 +40,7 @@ public final class CopyWriter {
   private @Nullable CopyImporter importer;
   private boolean isReportingFrameAge;
   private boolean isCatchingUp;
+  private long lastPromotionNs;
 
   /** Creates the writer of the empty {@code memory}, which first imports from {@code sources}. */
   CopyWriter(
@@ -136,9 +140,15 @@ public final class CopyWriter {
     }
   }
 
-  /** A standby uses the overlay too, so that this code is compiled before a takeover. */
+  /**
+   * Also promotes what is released before the next call, which the last interval predicts. A late
+   * write makes every read of its partition search the overlay, but an early one slows only the
+   * reads of its row. A standby does this too, so that the code is compiled before a takeover.
+   */
   void promoteReleased() {
-    memory.promoteReleased(context.readClockNs());
+    long nowNs = context.readClockNs();
+    memory.promoteReleased(nowNs + Math.min(nowNs - lastPromotionNs, MAX_PROMOTION_LEAD_NS));
+    lastPromotionNs = nowNs;
   }
 
   /** Sends the fetches, for which reordered frames have had a tick to arrive, and the sizes. */

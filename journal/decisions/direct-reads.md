@@ -75,6 +75,25 @@ The higher p99 was not traced. The runner now times a quarter as many reads, on 
 
 On four saturated cores, `budget read --load-factor 2` showed no gain from the first three steps: 577, 586 and 546 ns before, 586 and 603 after.
 
+## Promotion before the release time
+
+Counters at full size showed that **44% of row reads searched the overlay, and 12% found their row there**, far more than in any benchmark. The benchmarks' writer promotes six times a tick, and
+the real one was about 0.6 ms late. One quiet run gave two hosts each a fixed lead:
+
+| Lead, us | Searches, % | Found there, % | General lookups, mostly for an undo record, % | Read, ns; median of eight processes |
+| --- | --- | --- | --- | --- |
+| 0 | 44 | 12 | 0.3 | 460 |
+| 150 | 35 | 10 | 0.8 to 2.2 | 451 |
+| 300 | 25 | 7 | 0.8 to 1.2 | 445 |
+
+A fixed lead would be wrong for a writer that wakes more often, so the lead is the writer's last interval, up to 1 ms. In one JVM, with a writer that wakes every 0.96 ms:
+
+| Lead | Single | Batch of 32 |
+| --- | --- | --- |
+| None | 503, 518, 505 | 310, 309, 297 |
+| Half an interval | 470, 479, 464 | 296, 273, 263 |
+| **One interval** | 463, 471, 472 | 265, 263, 270 |
+
 ## Design
 
 - `DirectLookup` makes the checks of `RowLookup` in the same order, and gives up on anything uncommon. The structure version is now loaded before the clock, which to the

@@ -53,7 +53,7 @@ cores saved in its reads. For 60 copies on one machine it is 0.8 cores against 2
 | Promote 0.3 ms early | +6% | |
 | Promote a tick late | +11% | |
 
-So the writer promotes in each duty cycle, and sets no timer for it.
+So the writer promotes in each duty cycle, and sets no timer for it. It [now promotes one cycle ahead](direct-reads.md#promotion-before-the-release-time).
 
 **At full size the gain is much smaller.** In `medium.yaml` on a saturated machine, a read took 646 to 728 ns before and 601 to 667 after, in separate sets of runs and with other changes in between.
 Of 9,373 timer samples within `tryRead` there, 46% wait for the slot's cache lines, 12% read the clock, 10% search the overlay, and 7% probe. The search takes 3% in the benchmark,

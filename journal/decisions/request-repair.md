@@ -37,4 +37,4 @@ With 240 members each caller had 32 KiB for each primary, which limited a hot bo
 The shares sum to at most the budget of 3 MiB, and a caller keeps the larger of its share and the old window, up to 256 KiB. A share ends 200 ms after
 its last result, or callers that were busy at different times could all burst together. At worst a primary gets the budget on top of the old windows.
 A caller with a twelfth of a primary's results has 2,731 short calls in flight instead of 342. That is eight times the rate by calculation; it was not run
-with 240 members.
+with 240 members. One caller on loopback, with the window of 240 members, completed 790, 901 and 771 thousand updates/s with its share, and 224, 215 and 225 thousand without.

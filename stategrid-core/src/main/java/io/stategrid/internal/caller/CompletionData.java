@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome and the encoded result of one update. For one thread while it changes. */
 public class CompletionData implements Completion {
-  static final int INITIAL_CAPACITY = 16;
+  private static final int INITIAL_CAPACITY = 16;
   private static final int MAX_UNTRIMMED_CAPACITY = 256;
 
   byte[] payload = new byte[INITIAL_CAPACITY];

@@ -121,14 +121,6 @@ public abstract class PendingUpdate extends CompletionData {
     return payloadLength;
   }
 
-  /** Stores to the cache lines that the next request writes. The update must be unused. */
-  final void eraseRequest() {
-    correlationId = 0;
-    routingKey = 0;
-    payload[0] = 0;
-    payload[INITIAL_CAPACITY - 1] = 0;
-  }
-
   /** Loads fields from both ends of this object, and returns a meaningless word. */
   final long loadFields() {
     return correlationId + releaseTimeNs + (bounds == null ? 0 : 1);

@@ -1,6 +1,5 @@
 package io.stategrid.internal.caller;
 
-import java.util.stream.IntStream;
 import io.stategrid.Completion;
 import io.stategrid.CompletionHandler;
 import io.stategrid.Outcome;
@@ -23,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class PooledSession implements UpdateSession {
   private static final int MAX_IN_FLIGHT_LIMIT = 1 << 20;
   private static final long NO_THREAD = 0;
-  private static final int MAX_PREFETCHED_COUNT = 64;
-  private static final int MAX_ERASED_COUNT = 8;
 
   private final class SessionUpdate extends PendingUpdate {
     final int index;
+
+    /** It has been submitted, and no poll has taken it yet. */
+    boolean isOutstanding;
 
     SessionUpdate(int index) {
       this.index = index;
@@ -35,34 +35,27 @@ public final class PooledSession implements UpdateSession {
 
     @Override
     protected void deliver() {
-      completions.addIndex(index);
+      completions.add(this);
     }
   }
 
   private final UpdateAgent agent;
-  private final IndexQueue completions;
+  private final OneToOneConcurrentArrayQueue<PendingUpdate> completions;
   private final SessionUpdate[] updates;
 
-  /** By index: the update has been submitted, and no poll has taken it yet. */
-  private final boolean[] isOutstanding;
-
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
-  private final int[] freeIndexes;
+  private final SessionUpdate[] freeUpdates;
 
   private final UnsafeBuffer encoder = new UnsafeBuffer();
+  private final UpdateBatch completedBatch = new UpdateBatch();
+  private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
   private final AtomicLong activeThreadId = new AtomicLong(NO_THREAD);
 
   /** Replaces {@link #completions} once the member has failed. */
-  private @Nullable ArrayDeque<SessionUpdate> finalCompletions;
+  private @Nullable ArrayDeque<PendingUpdate> finalCompletions;
 
-  /** How many of the oldest completions have been prefetched. */
-  private int prefetchedCount;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the JIT compiler from removing the loads.
-  private long loadedWord;
-
-  /** How many more submissions find their update erased. It affects only their speed. */
-  private int erasedCount;
+  /** The next completion while a poll copies it, so that a failed copy loses nothing. */
+  private @Nullable SessionUpdate uncopiedUpdate;
 
   private int freeCount;
   private volatile boolean isClosed;
@@ -73,11 +66,10 @@ public final class PooledSession implements UpdateSession {
           "maxInFlight=" + maxInFlight + " must be between 1 and " + MAX_IN_FLIGHT_LIMIT);
     }
     this.agent = agent;
-    completions = new IndexQueue(maxInFlight);
+    completions = new OneToOneConcurrentArrayQueue<>(maxInFlight);
     updates = new SessionUpdate[maxInFlight];
     Arrays.setAll(updates, SessionUpdate::new);
-    isOutstanding = new boolean[maxInFlight];
-    freeIndexes = IntStream.range(0, maxInFlight).toArray();
+    freeUpdates = updates.clone();
     freeCount = maxInFlight;
   }
 
@@ -89,7 +81,7 @@ public final class PooledSession implements UpdateSession {
       return false;
     }
     try {
-      prepareTopUpdate().setCall(processor, routingKey, arguments, correlationId);
+      freeUpdates[freeCount - 1].setCall(processor, routingKey, arguments, correlationId);
       return submitTopUpdate();
     } finally {
       exit(isNested);
@@ -104,7 +96,7 @@ public final class PooledSession implements UpdateSession {
       return false;
     }
     try {
-      prepareTopUpdate().setWrite(routingKey, row, correlationId, encoder);
+      freeUpdates[freeCount - 1].setWrite(routingKey, row, correlationId, encoder);
       return submitTopUpdate();
     } finally {
       exit(isNested);
@@ -131,8 +123,8 @@ public final class PooledSession implements UpdateSession {
         return false;
       }
       buffer.copyContent(update);
-      removeCompletion(update);
-      freeUpdate(update);
+      uncopiedUpdate = null;
+      freeUpdates[freeCount++] = update;
       return true;
     } finally {
       exit(isNested);
@@ -159,7 +151,7 @@ public final class PooledSession implements UpdateSession {
   @Override
   public int getInFlightCount() {
     var _ = activeThreadId.get(); // Makes another thread's calls visible.
-    return updates.length - freeCount;
+    return freeUpdates.length - freeCount;
   }
 
   @Override
@@ -183,7 +175,8 @@ public final class PooledSession implements UpdateSession {
   }
 
   private boolean tryBeginPoll(boolean isNested) {
-    return (prefetchedCount > 0 || completions.getSize() > 0 || agent.isAbandoned()) && tryEnter(isNested);
+    boolean isEmpty = completions.isEmpty() && completedBatch.isEmpty() && uncopiedUpdate == null;
+    return (!isEmpty || agent.isAbandoned()) && tryEnter(isNested);
   }
 
   private boolean tryBeginSubmission(boolean isNested) {
@@ -202,39 +195,16 @@ public final class PooledSession implements UpdateSession {
     return true;
   }
 
-  private void freeUpdate(SessionUpdate update) {
-    freeIndexes[freeCount++] = update.index;
-    erasedCount = 0;
-  }
-
-  /**
-   * The agent's cache still shares a free update's lines. Each submission has a memory fence, which
-   * would wait for them, so one submission takes those of the next ones too.
-   */
-  private SessionUpdate prepareTopUpdate() {
-    if (erasedCount == 0) {
-      erasedCount = Math.min(freeCount, MAX_ERASED_COUNT);
-      for (int index = freeCount - erasedCount; index < freeCount; index++) {
-        updates[freeIndexes[index]].eraseRequest();
-      }
-    }
-    erasedCount--;
-    return getTopUpdate();
-  }
-
-  private SessionUpdate getTopUpdate() {
-    return updates[freeIndexes[freeCount - 1]];
-  }
-
   private boolean submitTopUpdate() {
-    SessionUpdate update = getTopUpdate();
+    SessionUpdate update = freeUpdates[freeCount - 1];
     if (agent.isAbandoned()) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
       getFinalCompletions().add(update);
     } else if (!agent.trySubmit(update)) {
       return false;
     }
-    isOutstanding[freeIndexes[--freeCount]] = true;
+    update.isOutstanding = true;
+    freeCount--;
     return true;
   }
 
@@ -245,67 +215,55 @@ public final class PooledSession implements UpdateSession {
     }
     CompletionData completion = new CompletionData();
     completion.copyContent(update);
-    removeCompletion(update);
+    uncopiedUpdate = null;
     try {
       handler.onCompletion(completion);
     } finally {
-      freeUpdate(update);
+      freeUpdates[freeCount++] = update;
     }
     return true;
   }
 
-  /** Returns the same update until {@link #removeCompletion}, so a failed copy loses nothing. */
+  /** Returns the same update until the caller clears {@link #uncopiedUpdate}. */
   private @Nullable SessionUpdate peekCompletion() {
-    if (agent.isAbandoned()) {
-      return getFinalCompletions().peek();
+    if (uncopiedUpdate == null) {
+      uncopiedUpdate =
+          (SessionUpdate) (agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered());
+      if (uncopiedUpdate != null) {
+        uncopiedUpdate.isOutstanding = false;
+      }
     }
-    if (prefetchedCount == 0) {
-      prefetchCompletions();
-    }
-    return prefetchedCount == 0 ? null : updates[completions.getIndex(0)];
+    return uncopiedUpdate;
   }
 
-  private void removeCompletion(SessionUpdate update) {
-    isOutstanding[update.index] = false;
-    if (finalCompletions != null) {
-      finalCompletions.remove();
-    } else {
-      completions.removeOldest();
-      prefetchedCount--;
+  private @Nullable PendingUpdate removeDelivered() {
+    if (completedBatch.isEmpty()) {
+      if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
+        return null;
+      }
+      completedBatch.prefetch();
     }
-  }
-
-  /** The agent has written the updates, and loads in a short loop overlap those cache misses. */
-  private void prefetchCompletions() {
-    int count = Math.min(completions.getSize(), MAX_PREFETCHED_COUNT);
-    long sum = 0;
-    for (int offset = 0; offset < count; offset++) {
-      sum += updates[completions.getIndex(offset)].loadFields();
-    }
-    for (int offset = 0; offset < count; offset++) {
-      sum += updates[completions.getIndex(offset)].loadPayload();
-    }
-    loadedWord = sum;
-    prefetchedCount = count;
+    return completedBatch.remove();
   }
 
   /**
    * Ends the updates that the agent of a failed member still has. It may yet change them, so they
    * are replaced. The method can be repeated after an {@link OutOfMemoryError}.
    */
-  private ArrayDeque<SessionUpdate> getFinalCompletions() {
+  private ArrayDeque<PendingUpdate> getFinalCompletions() {
     if (finalCompletions != null) {
       return finalCompletions;
     }
-    ArrayDeque<SessionUpdate> queue = new ArrayDeque<>(updates.length);
-    boolean[] isDelivered = new boolean[updates.length];
-    for (int offset = 0, count = completions.getSize(); offset < count; offset++) {
-      queue.add(updates[completions.getIndex(offset)]);
-      isDelivered[queue.getLast().index] = true;
+    ArrayDeque<PendingUpdate> queue = new ArrayDeque<>(updates.length);
+    for (PendingUpdate update; (update = removeDelivered()) != null; ) {
+      queue.add(update);
     }
+    boolean[] isDelivered = new boolean[updates.length];
+    queue.forEach(update -> isDelivered[((SessionUpdate) update).index] = true);
     for (SessionUpdate update : updates) {
-      if (isOutstanding[update.index] && !isDelivered[update.index]) {
+      if (update.isOutstanding && !isDelivered[update.index]) {
         SessionUpdate replacement = new SessionUpdate(update.index);
+        replacement.isOutstanding = true;
         replacement.setCorrelationId(update.getCorrelationId());
         replacement.setFailure(Outcome.UNKNOWN, UpdateAgent.FAILURE_ERROR);
         updates[update.index] = replacement;

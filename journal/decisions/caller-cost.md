@@ -65,5 +65,5 @@ the fence only waits for a cache miss, which the next fence then waits for inste
 | Indexes instead of references | 838, 689, 761 | 439, 679, 560 |
 | And one submission takes the cache lines of the next seven | 630, 646, 555 | 354, 471, 428 |
 
-Neither is kept. At full size, submitting and polling take about 1.05 us, so the target of 0.7 is missed there; the rest of `update_caller_cpu_ns` is the runner's. Rings of bytes in both directions would save
+Neither is kept; the commit "Pass a session's completions as indexes" has both, and the next one removes them. At full size, submitting and polling take about 1.05 us, so the target of 0.7 is missed there; the rest of `update_caller_cpu_ns` is the runner's. Rings of bytes in both directions would save
 about 0.35 cores by estimate. They were not built, because a session's ring would lose the order between one thread's session updates and its futures.

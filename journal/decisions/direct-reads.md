@@ -94,6 +94,8 @@ A fixed lead would be wrong for a writer that wakes more often, so the lead is t
 | Half an interval | 470, 479, 464 | 296, 273, 263 |
 | **One interval** | 463, 471, 472 | 265, 263, 270 |
 
+This rule has no undisturbed run at full size yet, and the figures of `e0ed9697` above do not include it.
+
 ## Design
 
 - `DirectLookup` makes the checks of `RowLookup` in the same order, and gives up on anything uncommon. The structure version is now loaded before the clock, which to the

@@ -63,8 +63,8 @@ public final class Processor<A, R> {
 
   /**
    * Returns this processor for calls that a later one replaces, such as market prices. Once the
-   * caller's updates to a partition have been backlogged for a second, such calls end at once as
-   * {@link Outcome#NOT_APPLIED}, so that they cannot delay the others.
+   * caller's updates to a partition have been backlogged for a second, such calls, and the unsent
+   * ones, end at once as {@link Outcome#NOT_APPLIED}, so that they cannot delay the others.
    */
   public Processor<A, R> withLowPriority() {
     return new Processor<>(

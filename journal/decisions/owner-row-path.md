@@ -1,0 +1,62 @@
+# Fewer passes over an owner's rows
+
+## Problem
+
+An owner's stages took 7 us for each update here, against a budget of 2.2. Finding, prefetching and writing rows was half of that. **The budget is still missed by
+a factor of almost three.**
+
+## Method
+
+Three hosts with two processes each on 4 shared vCPUs, untuned, 30 partitions, 1M positions, 140,000 updates/s of the firm's mix, a tick of 2 ms. A stage's time is
+its samples in async-profiler over 10 s, in ns for each update, summed over the three owners. Old is `3b08814c` and new `6f0f4098`, alternately; other work landed between
+them. The changes ran together, and each is judged by its own stage. The first old run and the last new one were disturbed, and held only 80% and 94% of the
+rate, so their figures are too low.
+
+| Stage | Changes | Old | New |
+| --- | --- | --- | --- |
+| Prefetching | Every predicted row, and the completion records | 363, 463, 467 | 534, 544, 549 |
+| Processors | Their rows now are in the cache; tables and row pools by array; 256 buckets; no lookup of a retention | 1,553, 1,837, 1,937 | 1,486, 1,333, 1,499 |
+| Primary apply | A row of unchanged length is overwritten without a deferred write | 671, 847, 890 | 689, 646, 656 |
+| Admission | One copy into a buffer that restarts when empty, instead of two through a ring | 223, 390, 347 | 279, 247, 261 |
+| Backup apply | `ReplicaBatch`: a whole log segment, each row once. `ResultBatch`: no result that a later entry frees | 1,660, 1,709, 1,713 | 1,623, 1,471, 1,511 |
+| Receiving entries | Unpacking without bounds checks; eviction and append without cold loads | 514, 707, 721 | 621, 593, 584 |
+| Results and frames | Entries are prefetched; the conflation table suits the section | 601, 783, 817 | 706, 644, 678 |
+| All owner stages | | 6,299, 7,550, 7,726 | 6,764, 6,266, 6,507 |
+
+The undisturbed runs give about 15%, as did an earlier pair: 7,071 against 6,177. The transport, which these changes hardly touch, was also cheaper in the new runs,
+so a part may be the machine's. The gain of [reused handles](reused-handles.md) in CPU time does not show in this noise.
+
+The prefetcher used to skip a row that it had loaded recently. With several processes on a core, that row had left the cache by the next duty cycle, so the
+hottest rows were the ones that missed.
+
+**My wrong guess** was that a tight, branch-free loop would halve a backup's apply. It gained 13%. Over half of it is inserts and resizes, which no conflation
+removes: each fill adds an execution id, and changes the length of a page of the execution log.
+
+## Checkpoints
+
+A running checkpoint cost 575 ns for each update in its cursor, which copied each key, decoded it, and searched for its row again. The cursor now lists slots, and
+searches only if the table's structure has changed between two calls. Its time was not measured again.
+
+## Long steps
+
+Thread CPU time of each step of three owners, over 34 s at 100,000 updates/s:
+
+| Step | Over 0.4 ms | Over 1 ms | Longest, ms |
+| --- | --- | --- | --- |
+| Serving requests, with table growth | 27 | 2 | 1.6 |
+| Backup batches | 132 | 0 | 1.0 |
+| Replicating; committing; sweeps | 7; 2; 0 | 0 | 0.6 |
+| Receiving, with a standby's frames | 2,313 | 25 | 4.0 |
+| Statistics, ten times a second in each owner | 1,014 | 12 | 2.2 |
+
+In a second run, which was disturbed and moved 31 primaries, checkpoint steps exceeded 1 ms seven times, and reached 2.9 ms. Statistics run mostly in the interpreter;
+the hot keys, a fifth of that time, are now computed once for each window. Waiting for a core, and young collections of 10 to 35 ms, outlast all of these.
+
+## Not built
+
+| Option | Judgement |
+| --- | --- |
+| Replica segments that grow from 50% load, not 63% | Growth is 290 ns, and would be about 160. It needs 11% more memory, and changes the charge of every row. |
+| Keeping a value's block when its length changes | About 70 ns by estimate. |
+| A backup's batch of several segments | It saves only writes of rows that are in the cache. |
+| Backups on a thread of their own | It saves no CPU time, and the peak scenario is limited by the machine, not by an owner's thread. |

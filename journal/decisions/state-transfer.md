@@ -1,5 +1,7 @@
 # One mechanism for catching up
 
+[A later entry](snapshot-window.md) replaces the pacing, the entries that travel with the chunks, and the passive loading.
+
 ## Problem
 
 Five cases need missing log entries or a snapshot: a backup after packet loss, a learner, a new primary

@@ -56,7 +56,16 @@ Items 2, 3 and 4 were not measured apart in this test. Item 4 alone, for 2 milli
 | One chunk in the third load, p99, µs | 716; 751; 853 | 530; 636; 621 |
 | One chunk in the first load, p99, ms | 1.6; 1.2; 1.3 | 7.4; 1.3; 7.4 |
 
-The last row is its cost: all segments grew within the same few chunks. Their steps now vary at random.
+The last row is its cost, and misses the aim of 1 ms. **A wrong guess:** that all segments grow within the same few chunks. Varying their steps at random lowered
+the p99 of later loads from 2.6 to 3.1 times the median to 1.7 to 2.0 times, but a process's first load kept 5 to 7 ms. That cause is untraced.
+
+One book at 130,000 updates/s saturated four JVMs on 4 cores, and a backup left and restarted. The builds alternated.
+
+| Build | From the restart until it has joined, s | Unwritable, ms |
+| --- | --- | --- |
+| Old | 25.5; 23.8, both after the load had ended | 168; 222 |
+| With buffered entries | 11.6; 15.0 | 141; 251 |
+| Final | 14.0; 13.5; 14.7 | 301; 301; 248 |
 
 In the simulator, an empty host on a link of 255 to 732 Mbit/s is healthy 100 to 190 ms after its bytes could have arrived, and the
 others' updates take at most 31 ms (`TransferTest`).
@@ -65,7 +74,7 @@ others' updates take at most 31 ms (`TransferTest`).
 
 The first version buffered each entry until no older chunk was left. In `medium-maintenance`, on a machine that lost much time to other tenants, the hot
 partition's new replica then did not finish for 45 s, and the leaves waited for it. Its members repaired up to 1,054 gaps. The probable cause: 2 MB of buffer hold a fraction
-of a second of that partition, a saturated receiver's chunks wait longer, and fetching the overflow falls behind the log tail. Four cores did not reproduce it.
+of a second of that partition, a saturated receiver's chunks wait longer, and fetching the overflow falls behind the log tail. Four cores did not reproduce it, and show no gain from the change.
 
 A replica now applies entries at once. A chunk replaces no newer row, and each delete is repeated once no older chunk is left. Copies and patches still
 buffer: a copy's changes are conflated, and a patch is short. **This has not been run at full size.**

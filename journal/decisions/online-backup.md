@@ -50,3 +50,17 @@ Snapshots then got a window, and began to replay the entries that the primary pu
   An almost simultaneous reply nearly always stopped the follower in time: the test had to lose that one first.
 - An export gets no pushes, so it fetched its entries only after the last chunk. If a snapshot outlasted the log tail, it started again for ever, and each new chunk counted as progress. The export now shows
   the follower each chunk's log position as an empty push, and only a new highest chunk count resets the timeout.
+
+## Figures
+
+Three members, the load (20,000 updates/s on 2.2M rows) and the command shared three cores of a busy machine, so the command's own CPU time delayed the updates. The two rows ran one after the other, not alternately.
+The firm's load on its own cores was not measured here.
+
+| Compiler of the command | Backup, s | Its CPU time, s | Update p99 before; during, ms | 20M rows without load, alternating, s |
+| --- | --- | --- | --- | --- |
+| Default | 13.2, 10.9, 13.2 | 14.3, 12.4, 13.2 | 38; 145, 191; 200, 65; 172 | 18.7, 17.6 |
+| **C1 only** | 9.0, 9.1 | 8.2, 8.4 | 24; 73, 50; 73 | 29.0, 26.9 |
+
+The launcher selects C1, because the usual size matters more. `STATEGRID_JAVA_OPTIONS=-XX:TieredStopAtLevel=4` undoes that for a large cluster.
+
+With 2M rows on real processes, a member was killed during the backup, the first restore was killed, and a member was killed during the second, into 17 partitions instead of 60. All positions were equal afterwards.

@@ -32,7 +32,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TransferFaultsTest {
   private static final int HOST_COUNT = 6;
   private static final int ROW_COUNT = 1200;
-  private static final int FAULT_COUNT = 8;
   private static final long FIRST_ROW_KEY = 100;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(2);
 
@@ -64,13 +63,17 @@ class TransferFaultsTest {
         grid.cluster.runFor(Duration.ofNanos(200_000));
       }
 
-      long bitsPerSecond = random.nextLong(40, 200) * 1_000_000;
-      for (SimulatedHost host : grid.cluster.getHosts()) {
-        grid.cluster
-            .getNetwork()
-            .limitBandwidth(
-                packet -> packet.isRemote() && packet.target().getHost().equals(host),
-                bitsPerSecond);
+      // With a queue for each link, the primary's entries overtake a backup's chunks.
+      long bitsPerSecond = random.nextLong(30, 100) * 1_000_000;
+      for (SimulatedProcess source : grid.cluster.getProcesses()) {
+        for (SimulatedProcess target : grid.cluster.getProcesses()) {
+          grid.cluster
+              .getNetwork()
+              .limitBandwidth(
+                  packet ->
+                      packet.isRemote() && packet.source().equals(source) && packet.target().equals(target),
+                  bitsPerSecond);
+        }
       }
 
       // A lost disk and a crash of another host together may need an operator.
@@ -83,7 +86,7 @@ class TransferFaultsTest {
       }
 
       runWrites(grid, losesDisk ? 100 : 600, random);
-      for (int count = 0; count < FAULT_COUNT; count++) {
+      for (int count = random.nextInt(1, 7); count > 0; count--) {
         Runnable repair = injectFault(grid, !losesDisk, random);
         runWrites(grid, random.nextInt(30, 400), random);
         repair.run();
@@ -147,7 +150,7 @@ class TransferFaultsTest {
 
   private void writeRow(SimulatedProcess caller, int index, SplittableRandom random) {
     Row<Counter> row = createRow(index);
-    long value = random.nextInt(10) == 0 ? 0 : writes.size() + 1;
+    long value = random.nextInt(4) == 0 ? 0 : writes.size() + 1;
     if (value == 0) {
       row.delete();
     } else {

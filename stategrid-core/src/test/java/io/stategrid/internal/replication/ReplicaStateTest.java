@@ -11,6 +11,8 @@ import io.stategrid.internal.log.EntryKind;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
+import io.stategrid.internal.log.SnapshotChunk;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.storage.ReplicaStorage;
 import io.stategrid.internal.storage.SnapshotCursor;
 import io.stategrid.internal.store.MemoryPool;
@@ -18,6 +20,7 @@ import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.SystemRows;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +72,44 @@ class ReplicaStateTest {
       assertEquals(describeState(source), describeState(target), "seed=" + seed);
       source.close();
       target.close();
+    }
+  }
+
+  /** The entries are at times ahead of the chunks, and at times behind them. */
+  @Test
+  void olderChunksRestoreNoDeletedRowAndReplaceNoNewerOne() {
+    for (long seed = 0; seed < 10; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Arrays.fill(sequences, 0);
+      Replica source = createReplica();
+      Replica target = createReplica();
+      appendRandomEntries(1, 5000, random, source);
+      SnapshotCursor cursor = source.getState().openReplicaSnapshot(TableFilter.ALL);
+      target.beginSnapshot(1, source.getLastIndex());
+      ArrayDeque<UnsafeBuffer> chunks = new ArrayDeque<>();
+      boolean hasCallers = false;
+      while (!cursor.isDone() || !chunks.isEmpty()) {
+        appendRandomEntries(1, 100, random, source);
+        if (!cursor.isDone() && random.nextBoolean()) {
+          UnsafeBuffer chunk = new UnsafeBuffer(new byte[SnapshotCursor.MAX_CHUNK_LENGTH]);
+          chunks.add(new UnsafeBuffer(chunk, 0, cursor.writeChunk(chunk, 0)));
+        }
+
+        if (hasCallers && random.nextBoolean()) {
+          replayEntries(source, target, source.getLastIndex() - random.nextInt(400));
+        }
+
+        if (!chunks.isEmpty() && random.nextInt(3) == 0) {
+          UnsafeBuffer chunk = chunks.remove();
+          target.loadSnapshotChunk(chunk, 0, chunk.capacity());
+          hasCallers = !SnapshotChunk.hasFlag(chunk, 0, SnapshotChunk.CALLERS);
+        }
+      }
+
+      replayEntries(source, target, source.getLastIndex());
+      target.completeSnapshot();
+      assertEquals(
+          describeState(source.getState()), describeState(target.getState()), "seed=" + seed);
     }
   }
 
@@ -188,9 +229,13 @@ class ReplicaStateTest {
       beforeChunk.run();
       target.loadSnapshotChunk(chunk, 0, cursor.writeChunk(chunk, 0));
     }
-    while (target.getLastIndex() < source.getLastIndex()) {
-      target.applyEntries(
-          source.getLog().read(target.getLastIndex(), source.getLastIndex(), new LogRange()));
+    replayEntries(source, target, source.getLastIndex());
+  }
+
+  private static void replayEntries(Replica source, Replica target, long maxIndex) {
+    long endIndex = Math.min(maxIndex, source.getLastIndex());
+    while (target.getLastIndex() < endIndex) {
+      target.applyEntries(source.getLog().read(target.getLastIndex(), endIndex, new LogRange()));
     }
   }
 

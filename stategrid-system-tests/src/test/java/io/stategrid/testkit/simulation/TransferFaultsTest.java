@@ -71,7 +71,9 @@ class TransferFaultsTest {
               .getNetwork()
               .limitBandwidth(
                   packet ->
-                      packet.isRemote() && packet.source().equals(source) && packet.target().equals(target),
+                      packet.isRemote()
+                          && packet.source().equals(source)
+                          && packet.target().equals(target),
                   bitsPerSecond);
         }
       }

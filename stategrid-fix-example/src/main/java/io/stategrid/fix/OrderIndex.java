@@ -36,6 +36,9 @@ final class OrderIndex {
    */
   private final Map<Long, List<TrackedOrder>> endedOrders = new HashMap<>();
 
+  /** The orders of {@link #putAbsentOrder} that no report has changed since. */
+  private final Set<TrackedOrder> restoredOrders = new HashSet<>();
+
   private final Set<String> endedKeys = new HashSet<>();
   private final Set<String> rejectedClientIds = new HashSet<>();
   private boolean isStatementRunning;
@@ -152,6 +155,15 @@ final class OrderIndex {
   synchronized void putAbsentOrder(TrackedOrder order) {
     if (!isOpen(order)) {
       putOrder(order);
+      restoredOrders.add(order);
+    }
+  }
+
+  /** Undoes a {@link #putAbsentOrder} that followed the submission of the row's closing report. */
+  synchronized void endRestoredOrder(TrackedOrder order) {
+    TrackedOrder stored = getOrders(order.book()).get(order.rowKey());
+    if (stored != null && restoredOrders.contains(stored)) {
+      endOrder(stored, true);
     }
   }
 
@@ -192,6 +204,7 @@ final class OrderIndex {
   private void removeOrder(TrackedOrder order) {
     TrackedOrder stored = getOrders(order.book()).remove(order.rowKey());
     if (stored != null) {
+      restoredOrders.remove(stored);
       ordersByVenueId.remove(stored.venueOrderId(), stored);
       ordersByClientId.remove(stored.clientOrderId(), stored);
     }

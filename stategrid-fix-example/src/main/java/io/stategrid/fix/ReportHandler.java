@@ -59,7 +59,7 @@ final class ReportHandler {
       Long book = report.findBook();
       TrackedOrder order = null;
       try {
-        order = report.isDropCopy() ? null : orders.findOrder(report);
+        order = report.isDropCopy() ? null : findOrder(report);
         if (order != null && !amendsEndedOrder(report.withOrder(order), order)) {
           applyToOpenOrder(report.withOrder(order), order, messageNumber);
         } else if (report.getType() != ReportType.REJECTION) {
@@ -108,18 +108,39 @@ final class ReportHandler {
   /** Releases the replacement that an OrderCancelReject names. A cancellation holds nothing. */
   void handleCancelReject(FixFields reject) {
     try {
-      TrackedOrder order = orders.findOrder(reject.findValue(OrigClOrdID.FIELD));
+      LOGGER.log(Level.INFO, "the venue rejected a request: " + reject);
       String requestId = reject.findValue(ClOrdID.FIELD);
-      if (order != null && requestId != null) {
-        LOGGER.log(Level.INFO, "the venue rejected a request: " + reject);
-        if (reject.getCode(CxlRejResponseTo.FIELD) != CxlRejResponseTo.ORDER_CANCEL_REQUEST) {
-          awaitReports();
-          risk.retryAction(() -> risk.releaseReplacement(order, requestId));
-        }
+      if (requestId != null
+          && reject.getCode(CxlRejResponseTo.FIELD) != CxlRejResponseTo.ORDER_CANCEL_REQUEST) {
+        releaseReplacement(reject.findValue(OrigClOrdID.FIELD), requestId);
       }
     } catch (IllegalArgumentException exception) {
       books.suspendAllBooks(exception.getMessage() + " in message=" + reject);
     }
+  }
+
+  private void releaseReplacement(@Nullable String originalId, String requestId) {
+    synchronized (orders.bookingLock) {
+      awaitReports();
+      TrackedOrder order = orders.findOrder(originalId);
+      if (order != null) {
+        risk.retryAction(() -> risk.releaseReplacement(order, requestId));
+        // An order without an OrderID may still await its allowance's record.
+        if (order.venueOrderId() != 0 && !risk.retryCall(() -> risk.isOpen(order))) {
+          orders.endOrder(order, true);
+        }
+      }
+    }
+  }
+
+  /** A filled order with a pending replacement returns to the index once its fill is saved. */
+  private @Nullable TrackedOrder findOrder(VenueReport report) {
+    TrackedOrder order = orders.findOrder(report);
+    if (order != null || report.findOriginalId() == null) {
+      return order;
+    }
+    pipeline.awaitReports();
+    return orders.findOrder(report);
   }
 
   private void applyToOpenOrder(VenueReport report, TrackedOrder order, int messageNumber) {
@@ -262,6 +283,8 @@ final class ReportHandler {
         orders.endUnchangedOrder(order, isEndReported);
       } else if (!isOpenExpected && outcome.open()) {
         orders.putAbsentOrder(order);
+      } else if (!isOpenExpected) {
+        orders.endRestoredOrder(order);
       }
       long book = order.book();
       if (outcome.status() == RiskStatus.HALTED) {

@@ -8,6 +8,7 @@ import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.OrderDecision;
@@ -103,6 +104,14 @@ final class RiskClient {
 
   void releaseReplacement(TrackedOrder order, String replacementId) {
     checker.releaseReplacement(order.book(), order.rowKey(), replacementId);
+  }
+
+  boolean isOpen(TrackedOrder order) {
+    ReadResult<OpenOrder> result = grid.get(OpenOrder.TABLE, order.book(), order.rowKey());
+    if (result.status() == ReadStatus.UNAVAILABLE) {
+      throw new GridException("cannot read order=" + order.rowKey());
+    }
+    return result.status() != ReadStatus.ABSENT;
   }
 
   /** An order stays reserved only if this returns {@code APPLIED}. */

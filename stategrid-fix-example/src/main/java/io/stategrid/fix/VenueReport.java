@@ -251,7 +251,9 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
 
   /** Converts a statement's entry for {@code order}. */
   OrderReport createListedOrder(TrackedOrder order) {
-    boolean isPending = fields.getCode(OrdStatus.FIELD) == OrdStatus.PENDING_REPLACE;
+    // A pending cancellation takes precedence over a pending replacement, and so may hide one.
+    char status = fields.getCode(OrdStatus.FIELD);
+    boolean isPending = status == OrdStatus.PENDING_REPLACE || status == OrdStatus.PENDING_CANCEL;
     OrderReport.Builder builder =
         createOrderBuilder(isPending ? ReportType.DELAYED_STATUS : ReportType.STATUS, order);
     String clientOrderId = findClientId();

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue answers a request only when the test does. */
 @Execution(ExecutionMode.SAME_THREAD) // A limit of a desk binds the whole cluster.
@@ -46,6 +48,61 @@ class GatewayReplacementTest extends VenueModelFixture {
     model.fillOrder(order, 450, "");
     assertUninterrupted(500, 0);
     assertEquals(2, countMessages("G"));
+  }
+
+  @Test
+  void holdsReplacementOfFilledOrderUntilConfirmation() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    model.fillOrder(order, 400, "");
+    session.awaitProcessing();
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, submitOrder("c", 600));
+    confirmReplacement("b", 900, "");
+    assertTrading(400, 500);
+
+    // The confirmation follows while the last fill is in the pipeline.
+    assertEquals(APPLIED, replaceOrder("b", "d", 950, PRICE));
+    model.fillOrder(order, 500, "");
+    confirmReplacement("d", 950, "");
+    assertUninterrupted(900, 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rejection", "cancellation", "statement"})
+  void releasesReplacementOfFilledOrder(String cause) throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    model.fillOrder(order, 400, "");
+    switch (cause) {
+      case "rejection" -> session.sendMessage("9", "37=V1|11=b|41=a|39=2|434=2");
+      case "cancellation" -> model.endOrder(order, "4", "");
+      default -> skipNumber();
+    }
+    assertTrading(400, 0);
+    assertEquals(RiskStatus.UNKNOWN_ORDER, gateway.cancelOrder("a", "c"));
+  }
+
+  @Test
+  void holdsReplacementThroughStatementWithPendingCancellation() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    order.terms = "39=6"; // In FIX, this status takes precedence over a pending replacement.
+    skipNumber();
+    assertTrading(0, 900);
+  }
+
+  @Test
+  void holdsReplacementThroughFillThatHasItsPendingId() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    order.terms = "39=E|11=b|41=a";
+    skipNumber();
+    assertTrading(0, 900);
+    model.fillOrder(order, 30, "");
+    assertTrading(30, 870);
+  }
+
+  @Test
+  void holdsNewPriceAfterConfirmationWithoutPrice() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 400, 2 * PRICE));
+    confirmReplacement("b", 400, "44=");
+    assertTrading(0, 800);
   }
 
   @Test

@@ -166,10 +166,15 @@ class OrderGatewayTest extends VenueModelFixture {
         });
     ModelOrder order = placeOrder("a", 100);
     model.replaceOrder(order, "b", "");
+    session.awaitProcessing();
     model.fillOrder(order, 30, "");
     assertUninterrupted(30, 70);
-    // The replacement and the fill may be in flight together, which repeats the second.
-    assertTrue(attemptCount.get() >= 9, "attemptCount=" + attemptCount);
+    assertEquals(9, attemptCount.get());
+
+    // Two reports may be in flight together, which repeats the second.
+    model.replaceOrder(order, "c", "");
+    model.fillOrder(order, 30, "");
+    assertUninterrupted(60, 40);
   }
 
   @Test

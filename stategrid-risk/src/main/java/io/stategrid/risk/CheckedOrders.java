@@ -189,7 +189,7 @@ final class CheckedOrders {
         || order.getLong(OrderState.LEAVES) == 0) {
       return false;
     }
-    order.setLong(OrderState.LEAVES, 0);
+    OrderRows.endOrder(order);
     OrderRows.saveState(context, request.orderId(), order);
     BookRows.incrementSequence(context);
     return true;

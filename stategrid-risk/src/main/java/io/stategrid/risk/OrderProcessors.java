@@ -85,7 +85,7 @@ final class OrderProcessors {
       BookRows.finishLimitUpdate(context, RiskStatus.ORDER_WORKING, limit, result);
       return;
     }
-    order.setLong(OrderState.LEAVES, 0);
+    OrderRows.endOrder(order);
     finishOrderUpdate(context, orderId, order, result);
   }
 

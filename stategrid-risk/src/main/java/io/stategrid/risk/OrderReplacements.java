@@ -20,13 +20,13 @@ final class OrderReplacements {
     Row<OrderState> order = OrderRows.getState(context, request.orderId());
     long instrument = request.instrument();
     int side = Long.signum(request.quantity());
+    if (order.getLong(REPLACEMENT_TOKEN) != 0) {
+      return OrderCheck.createRefusal(RiskStatus.REPLACEMENT_PENDING);
+    }
     if (order.getLong(OrderState.LEAVES) == 0
         || order.getLong(OrderState.INSTRUMENT) != instrument
         || order.getInt(OrderState.SIDE) != side) {
       return OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
-    }
-    if (order.getLong(REPLACEMENT_TOKEN) != 0) {
-      return OrderCheck.createRefusal(RiskStatus.REPLACEMENT_PENDING);
     }
     OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
     if (refusal != null) {
@@ -77,11 +77,22 @@ final class OrderReplacements {
     return true;
   }
 
-  static boolean isConfirmation(Row<OrderState> order, OrderReport report) {
+  /**
+   * Clears the replacement if {@code report} confirms it or ends the order. A fill does neither,
+   * because one under the old terms may already have the replacement's id.
+   */
+  static void applyReport(Row<OrderState> order, OrderReport report) {
     long token = order.getLong(REPLACEMENT_TOKEN);
-    return token != 0
-        && report.type() != ReportType.DELAYED_STATUS
-        && token == OrderReport.computeDigest(report.clientOrderId());
+    if (token == 0 || report.type() != ReportType.STATUS) {
+      return;
+    }
+    boolean isConfirmation = token == OrderReport.computeDigest(report.clientOrderId());
+    if (isConfirmation && report.orderPrice() == 0) {
+      order.setLong(OrderState.PRICE, getHeldPrice(order));
+    }
+    if (isConfirmation || report.leavesQuantity() == 0) {
+      clearReplacement(order);
+    }
   }
 
   static void clearReplacement(Row<OrderState> order) {

@@ -72,15 +72,21 @@ final class OrderRows {
   }
 
   /**
+   * Ends the order and its pending replacement. A last fill does not, because a venue may still
+   * confirm a larger quantity.
+   */
+  static void endOrder(Row<OrderState> order) {
+    order.setLong(LEAVES, 0);
+    OrderReplacements.clearReplacement(order);
+  }
+
+  /**
    * Reserves what can still be filled and what is filled but not booked. Returns whether the limit
    * row changed. {@code order} is invalid afterwards.
    */
   static boolean saveState(ProcessorContext context, CharSequence orderId, Row<OrderState> order) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long missingQuantity = Math.subtractExact(order.getLong(CUMULATIVE), order.getLong(BOOKED));
-    if (order.getLong(LEAVES) == 0 && order.getLong(OrderState.REPLACEMENT_TOKEN) != 0) {
-      OrderReplacements.clearReplacement(order);
-    }
     long reservedQuantity =
         Math.addExact(
             OrderReplacements.getHeldQuantity(order),

@@ -67,9 +67,7 @@ final class ReportedOrders {
             && report.leavesQuantity() > order.getLong(LEAVES);
     markCurrent(source, order, source.getLong(BookSource.STATEMENT_ID));
     applyTerms(order, report);
-    if (OrderReplacements.isConfirmation(order, report)) {
-      OrderReplacements.clearReplacement(order);
-    }
+    OrderReplacements.applyReport(order, report);
     order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
     order.setLong(REPORT_TIME_MS, Math.max(order.getLong(REPORT_TIME_MS), report.timeMs()));
     // A difference that has suspended the source must not invalidate each of its statements.
@@ -143,7 +141,7 @@ final class ReportedOrders {
     }
     boolean isWorking = order.getBoolean(ACKNOWLEDGED) && order.getLong(LEAVES) > 0;
     if (!isWorking) {
-      order.setLong(LEAVES, 0);
+      OrderRows.endOrder(order);
     }
     return !isWorking;
   }

@@ -32,6 +32,7 @@ final class StatementOrders {
     ReportedOrders.markCurrent(source, order, entry.statementId());
     ReportedOrders.applyTerms(order, entry);
     if (entry.type() != ReportType.DELAYED_STATUS) {
+      OrderReplacements.applyReport(order, entry);
       OrderReplacements.clearReplacement(order);
     }
     SpreadLegs.releaseSummaries(context, entry.orderId(), order);
@@ -61,7 +62,7 @@ final class StatementOrders {
       if (!isCurrent(source, order)) {
         isReleased = order.getLong(LEAVES) > 0;
         ReportedOrders.markCurrent(source, order, step.statementId());
-        order.setLong(LEAVES, 0);
+        OrderRows.endOrder(order);
         SpreadLegs.releaseSummaries(context, orderId, order);
       }
       acceptDifference(order);

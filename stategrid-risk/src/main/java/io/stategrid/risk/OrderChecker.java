@@ -221,10 +221,10 @@ public final class OrderChecker {
 
   /**
    * Checks new terms of a source's working order at its book's owner. Send the replacement only if
-   * it is accepted. The order then holds the larger quantity at the larger price, also after its last
-   * fill, until a {@link Reconciler}'s {@code STATUS} report ends it or has {@code replacementId} as
-   * its client order id, a statement settles it, or {@link #releaseReplacement}. One that holds no
-   * more passes an exceeded limit.
+   * it is accepted. The order then holds the larger quantity at the larger price, also after its
+   * last fill, until a {@link Reconciler}'s {@code STATUS} report ends it or has {@code
+   * replacementId} as its client order id, a statement settles it, or {@link #releaseReplacement}.
+   * One that holds no more passes an exceeded limit.
    *
    * @param replacementId new for each attempt, because a failed one is released in the background
    * @param order its id in the book, its new price, and its new quantity including its fills

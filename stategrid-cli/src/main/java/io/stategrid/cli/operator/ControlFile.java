@@ -139,8 +139,11 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
    * Gives the halted {@code bookIds} their limits, halts and parents. A parent keeps the limits
    * that it has in this cluster. Returns the books that need no {@link Halt#UNSPECIFIED_REASON}
    * now.
+   *
+   * @param haltedIds the books that the position file halts. Each keeps that halt unless this file,
+   *     which may be older, has another full one.
    */
-  List<Long> restoreControls(Grid grid, Set<Long> bookIds) {
+  List<Long> restoreControls(Grid grid, Set<Long> bookIds, Set<Long> haltedIds) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
     Set<String> names = bookIds.stream().map(registry::formatId).collect(Collectors.toSet());
@@ -149,8 +152,11 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
       if (names.contains(book.name())) {
         RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
         restoreBook(controls, registry, scope, book);
-        if (book.halts().stream()
-            .noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
+        boolean wouldLoseHalt =
+            haltedIds.contains(scope.id()) && book.halts().stream().allMatch(Halt::reduceOnly);
+        if (!wouldLoseHalt
+            && book.halts().stream()
+                .noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
           restoredBooks.add(scope.id());
         }
       }

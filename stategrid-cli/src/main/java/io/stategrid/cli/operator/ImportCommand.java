@@ -358,7 +358,8 @@ public final class ImportCommand extends ClusterCommand {
     Set<Long> haltedBooks = new TreeSet<>(comparison.getBooksLosingLimits());
     if (controlFile != null && mayRestore) {
       RiskControls controls = new RiskControls(grid);
-      for (long book : controlFile.restoreControls(grid, haltedBooks)) {
+      for (long book :
+          controlFile.restoreControls(grid, haltedBooks, comparison.getBooksHaltedByFile())) {
         if (comparison.isHaltedOnlyForLimits(book) && !booksHaltedByCutoff.contains(book)) {
           controls.resumeScope(RiskScope.ofBook(book), Halt.UNSPECIFIED_REASON);
           haltedBooks.remove(book);

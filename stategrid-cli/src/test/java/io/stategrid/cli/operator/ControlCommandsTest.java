@@ -95,6 +95,21 @@ class ControlCommandsTest {
   }
 
   @Test
+  void olderLimitsFileLiftsNoHaltOfPositionFile(@TempDir Path directory) throws IOException {
+    Path export = directory.resolve("export.csv");
+    Path limitsPath = directory.resolve("export.csv.limits.json");
+    cluster.runCommand("export", export).assertMatches(0);
+    byte[] olderLimits = Files.readAllBytes(limitsPath);
+    runCommand("halt --book EQ-1 --reason news").assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    Files.write(limitsPath, olderLimits);
+    try (OperatedCluster other = new OperatedCluster(directory)) {
+      other.runCommand("import", export).assertMatches(0, "These books are halted");
+      other.runCommand("reconcile").assertMatches(1, "EQ-1");
+    }
+  }
+
+  @Test
   void setsLimitsAndListsAndClosesOrders() {
     runCommand(
             "set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position"

@@ -87,7 +87,7 @@ class TransferFaultsTest {
         backup.start();
       }
 
-      runWrites(grid, losesDisk ? 100 : 600, random);
+      runWrites(grid, random.nextInt(400) + (losesDisk ? 50 : 600), random);
       for (int count = random.nextInt(1, 7); count > 0; count--) {
         Runnable repair = injectFault(grid, !losesDisk, random);
         runWrites(grid, random.nextInt(30, 400), random);
@@ -102,6 +102,7 @@ class TransferFaultsTest {
       grid.cluster.awaitHealth();
       grid.cluster.runFor(Duration.ofMillis(500));
       grid.cluster.awaitHealth();
+      assertTrue(writes.size() > ROW_COUNT, "no write overlapped a fault");
       assertRowsAgree(grid);
     }
   }
@@ -142,7 +143,7 @@ class TransferFaultsTest {
   private void runWrites(CounterCluster grid, int durationMs, SplittableRandom random) {
     for (long count = durationMs / WRITE_INTERVAL.toMillis(); count > 0; count--) {
       SimulatedProcess caller = grid.cluster.getProcesses().get(random.nextInt(HOST_COUNT));
-      if (caller.isRunning() && caller.isReady() && caller.isAgentRunning()) {
+      if (caller.isRunning() && caller.isReady()) {
         writeRow(caller, random.nextInt(ROW_COUNT), random);
       }
 

@@ -60,3 +60,16 @@ the hot keys, a fifth of that time, are now computed once for each window. Waiti
 | Keeping a value's block when its length changes | About 70 ns by estimate. |
 | A backup's batch of several segments | It saves only writes of rows that are in the cache. |
 | Backups on a thread of their own | It saves no CPU time, and the peak scenario is limited by the machine, not by an owner's thread. |
+
+## Two earlier changes, each by itself
+
+Three processes on 4 busy vCPUs with 60 partitions and a tick of 0.25 ms, alternately. The variants were switches in a test build.
+
+| | Packets in a run, thousands | Agents' cores at 1,000 updates/s | At 50 updates/s | Blocking update p50, ms |
+| --- | --- | --- | --- | --- |
+| As shipped | 372, 317, 320 | 1.55, 1.58, 1.58 | 1.38, 1.55, 1.46 | 2.4, 3.5, 3.1 |
+| Lease renewals are not aligned | 449, 394, 397 | 1.64, 1.68, 1.68 | 1.49, 1.61, 1.55 | Not run |
+| Every cycle with work visits all partitions | 289, 358, 362 | 1.53, 1.61, 1.59 | 1.55, 1.53, 1.48 | 2.8, 2.8, 2.6 |
+
+Aligned renewals save 19% of the packets and 6% of the CPU time. **Visiting only the active partitions shows no gain.** It stays for now, because these cores made a
+blocking update ten times slower than on a quiet machine, which would hide the tens of microseconds that it can save. If a quiet run shows none either, it should go.

@@ -69,6 +69,10 @@ A disturbed run lost 51 to 175 s of CPU time to other tenants. `medium-maintenan
 and 96.8% local reads, against 824 to 4,910 ms and 95.0%. No run had a violation. **Every target is missed:** 100 ms, 200 ms for the coordinator, 50 ms for a leave, and 99%.
 
 In 90 s at the full load without a fault, no primary changed, and the owners' longest pause was 19 ms.
+Nor did one in 10 minutes with four owners on 5 shared cores, at 20,000 updates/s. Ten minutes at the full load were not run.
+
+A pause of 1 s, followed by a crash of another of three hosts with 8M rows, stalls updates for 124 and 159 ms. With a second pause instead it is 142 and 147 ms,
+and with an isolation as the first fault 259 and 100 ms. With 2M rows and 1 s between the faults it was 303 ms, and with five hosts 457 ms, beside other load on the cores.
 
 ### What is left, longest first
 

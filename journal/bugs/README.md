@@ -293,8 +293,8 @@ Release 0.4 replaced the gateway's heuristics and marks from trades. The rows of
 | [N119](bug-new-stalled-disk-of-two-members.md) | fixed | Two members on one stalled disk kept their replicas for 5 s. | `DegradedHostTest.rolesLeaveFullDiskThatTwoOwnersOfOneHostShare` |
 | [N120](bug-new-copy-without-frames.md) | fixed | A member that received no frames reported no problem. | `CutLinkTest.copyThatReceivesNoFramesIsReported` |
 | [N121](bug-new-delayed-sample-extends-retention.md) | fixed | One delayed clock sample extended a retention. | `PartitionTimeTest.delayedSampleDoesNotShortenElapsedTimeThatAnotherHostProves` |
-| [N122](bug-new-dead-hosts-fill-send-buffer.md) | open | Packets to two dead hosts fill a small send buffer. | `SecondCrashTest.packetsToTwoDeadHostsFitIntoDefaultSendBuffer` (expected to fail) |
-| [N123](bug-new-restart-awaits-small-mtu.md) | partly fixed | With three hosts, a voter's restart waited while another voter's link dropped long packets. Remains: a cluster state above 64 KiB. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`; `votersRestartBesideSmallMtuWithStateAbove64KiB` (expected to fail) |
+| [N122](bug-new-dead-hosts-fill-send-buffer.md) | fixed | Packets to two dead hosts filled a small send buffer. | `UdpEndpointTest` |
+| [N123](bug-new-restart-awaits-small-mtu.md) | fixed | With three hosts, a voter's restart waited while another voter's link dropped long packets. | `DegradedHostTest.votersRestartWhileThirdVoterDropsLongPackets`; `votersRestartBesideSmallMtuWithStateAbove64KiB` |
 | [N124](bug-new-upgrade-reset-skips-closed-orders.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A reset did not check the orders that an old gateway had closed. Remains: those of `f4c13b4`. | `GatewayResetTest.booksLostReportsOfOpenClosedAndUnknownOrders` |
 | [N125](bug-new-upgrade-replaced-order-reserved-twice.md) | fixed [by design](../decisions/sources-and-statements.md) | As of 0.3: An order that was replaced before the upgrade was reserved twice. Remains: no message log, or a later report that `1d28820` booked. | `BookUpgradeTest.reservesOrderThatIsStoredUnderTwoIdsOnce` |
 | [N126](bug-new-logout-lock-order.md) | fixed | A Logout for fallen sequence numbers could deadlock the gateway. | `SequenceGuardTest` |
@@ -317,7 +317,7 @@ Release 0.4 replaced the gateway's heuristics and marks from trades. The rows of
 | [N143](bug-new-repeated-load-reported-as-fill.md) | fixed | After a network cut, an import reported fills that did not exist. | `RepeatedImportTest.loadWithUnknownOutcomeIsNotReportedAsFill` |
 | [N144](bug-new-get-headroom-overflow.md) | fixed | `get` showed a negative headroom for the largest limit. | `ClusterCommandsTest.getShowsHeadroomAboveLargestAmount` |
 | [N145](bug-new-adoption-over-lossy-link.md) | fixed | A failover fetched uncommitted entries over the lossy link that had caused it. | `DegradedHostTest.failoverDoesNotAwaitUncommittedEntriesBehindLossyLink` |
-| [N146](bug-new-restart-awaits-narrow-link.md) | no longer reproduced | With three hosts, a voter's restart stopped updates for up to 16 s if another voter's link had 1 Mbit/s. The test passes with the new data path, for an unknown reason. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` |
+| [N146](bug-new-restart-awaits-narrow-link.md) | partly fixed | With three hosts, a voter's restart stopped updates for up to 16 s if another voter's link had 1 Mbit/s. Remains: such a link with a long queue. | `DegradedHostTest.voterRestartsQuicklyBesideLinkOfOneMegabit` |
 | [N147](bug-new-status-of-replaced-id-releases-order.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: The status of a replaced `ClOrdID` halted the book or released a working order. Remains: a restatement that overtakes a status reply. | `GatewayIdentityTest.statusThatRestatementHasOvertakenReleasesNothing` |
 | [N148](bug-new-renewed-foreign-order-splits.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replaced foreign order that resumed after done for day became two. Remains: a new `OrderID` at each renewal. | `GatewayIdentityTest.renewalsWithNewOrderIdsKeepOneOrder` |
 | [N149](bug-new-changed-order-not-reserved.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: A replacement with another `Account`, or reported as a new order, was not reserved. The original now stays reserved if the venue never ends it. | `GatewayIdentityTest.replacedOrderStaysOneOrder` |
@@ -325,6 +325,6 @@ Release 0.4 replaced the gateway's heuristics and marks from trades. The rows of
 | [N151](bug-new-restart-forgets-order-state.md) | fixed [by design](../decisions/venue-contract.md) | As of 0.3: After a restart, a renewal split an order and a resent fill was booked twice. Remains: a halt after an accepted order's rejection. | `GatewayStatementTest.confirmationOfRejectionAfterRestartHaltsNothing` |
 | [N152](bug-new-equal-keys-miss-status-check.md) | fixed | An open order missed the status check if another book had one with its key, so a lost fill went unnoticed. | `GatewayIdentityTest.detectsLostFillOfOpenOrdersWithEqualKeysInTwoBooks` |
 | [N153](bug-new-upgrade-leaves-orders-unreserved.md) | fixed | Foreign, renewed and reopened orders of `f4c13b4` stayed unreserved. The fix needs the message log, which the upgrade steps keep. | `WorkingOrderMigrationTest.reservesWorkingForeignOrder` |
-| [N154](bug-new-moderate-loss-keeps-roles.md) | open | A host that loses 20% of its jumbo frames keeps its roles, so a burst stalls updates for up to 10 s. | `DegradedHostTest.rolesLeaveHostThatLosesOneInFiveJumboFrames` (expected to fail) |
+| [N154](bug-new-moderate-loss-keeps-roles.md) | fixed | A host that lost 20% of its jumbo frames kept its roles, so a burst stalled updates for up to 10 s. | `DegradedHostTest.rolesLeaveHostThatLosesOneInFiveJumboFrames` |
 
 The other K numbers that were examined have no fix. Their own files, and [this table](bug-k-without-fix.md), say why.

@@ -249,3 +249,6 @@ which two fault tests forbid, and the table did not justify a weaker limit. A cr
 | A standby uses the overlay | In the traced runs above, a stall of a writer outside a collection lasted at most 30 ms; the takeovers before it had taken 45 to 139. Not alternated. | Kept |
 | The gap buffers are populated ahead | The first use of 60 blocks takes 0.36, 0.27 and 0.39 ms, against 5.8, 0.66 and 0.64, on a machine with free huge pages | Kept |
 | The relay's timeout jumps to 20 ms after one late heartbeat | In simulation, ten pauses of 14 ms cause one takeover instead of two. It now matters only for a relay that writes no shared copy. | Kept; small |
+
+At `66c3cf40`, one run each: `medium.yaml` had 99.84% local reads, an update p50 and p99 of 11.6 and 19.8 ms, and 4 takeovers of a copy including the start. With 50 MiB/s of garbage in each process under G1,
+it had 99.62%, 14.8 and 31.2 ms, 8 takeovers and no failover. In that run 371 updates a second failed, which was not traced.

@@ -50,3 +50,5 @@ One run each, unless noted.
 
 In `medium.yaml` at `4b2aa8bf`, a writer took 0.46 cores, a standby 0.31, and a process that only submits 0.12. So a copy costs 0.19 cores there, or 475 ns for each update, and relaying 0.15.
 Sending takes 13% of a writer, sleeping 7%, and the cipher 7%, mostly in the fixed cost of its five calls for each section.
+
+**At full size the gain did not show.** Writers and standbys together took 4.3 cores before, 4.3 to 4.6 at `4b2aa8bf` with a trace, and 4.7 at `66c3cf40`. Those runs were on different machines, did not alternate, and include other changes.

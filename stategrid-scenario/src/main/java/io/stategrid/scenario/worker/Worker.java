@@ -47,9 +47,6 @@ public final class Worker {
 
   private static final int FAILURE_EXIT_CODE = 2;
 
-  /** Longer than a duplicate fill can be delayed, and short enough to bound memory in long runs. */
-  private static final Duration MIN_EXECUTION_RETENTION = Duration.ofSeconds(60);
-
   /** A session holds this much of the peak rate, so that a failover causes no back pressure. */
   private static final long IN_FLIGHT_WINDOW_NS = 1_000_000_000L;
 
@@ -81,7 +78,9 @@ public final class Worker {
     plan = new FaultPlan(scenario);
     dataSet = new DataSet(scenario);
     GridConfig.Builder builder = WorkerSpec.createConfigBuilder(spec.gridSettings());
-    model = new RiskModel(computeExecutionRetention(builder.build()));
+    model =
+        new RiskModel(
+            ExecutionRetention.computeRetention(scenario, builder.build().getUpdateTimeout()));
     config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
     faultInjector = new FaultInjector(spec.clockOffsetNs());
     haltOperator = new HaltOperator(joinedGrid, Path.of(spec.historyRingDirectory()));
@@ -341,15 +340,5 @@ public final class Worker {
         history,
         new UpdateSubmitter(grid.openSession(maxInFlight), maxInFlight, history, dataSet, model),
         new ReadPool(() -> new Read(grid, history), config.getMaxForwardedReads()));
-  }
-
-  /** A duplicate may be held up by the update timeout, and by a pause or cut of its process. */
-  private Duration computeExecutionRetention(GridConfig settings) {
-    long longestFaultNs =
-        plan.getOccurrences().stream()
-            .mapToLong(occurrence -> occurrence.endNs() - occurrence.startNs())
-            .max()
-            .orElse(0);
-    return MIN_EXECUTION_RETENTION.plus(settings.getUpdateTimeout()).plusNanos(longestFaultNs);
   }
 }

@@ -28,6 +28,9 @@ public final class UpdateGenerator {
   /** A restarted process counts from its start time in these units, which exceeds all used ids. */
   private static final long NS_PER_EXECUTION_ID = 32;
 
+  /** A duplicate that gets no arrival within this time is omitted: its id could have expired. */
+  private static final long MAX_DUPLICATE_DELAY_NS = 30_000_000_000L;
+
   private final Scenario scenario;
   private final DataSet dataSet;
   private final ArrivalSchedule schedule;
@@ -40,7 +43,10 @@ public final class UpdateGenerator {
 
   private final int maxHeldCount;
   private final Update duplicateFill = new Update();
-  private boolean hasDuplicateFill;
+
+  /** The scheduled time from which {@link #duplicateFill} is no longer sent. */
+  private long duplicateDeadlineNs = Long.MIN_VALUE;
+
   private long nextExecutionId;
   private long nextOrdinal;
   private long scheduledNs;
@@ -154,8 +160,8 @@ public final class UpdateGenerator {
   }
 
   private void drawFill(int position, boolean isHotKey, Update update) {
-    if (hasDuplicateFill) {
-      hasDuplicateFill = false;
+    if (scheduledNs < duplicateDeadlineNs) {
+      duplicateDeadlineNs = Long.MIN_VALUE;
       update.copyFrom(duplicateFill);
       return;
     }
@@ -167,7 +173,7 @@ public final class UpdateGenerator {
         nextExecutionId++,
         isHotKey);
     if (random.nextDouble() < phase.duplicateFills()) {
-      hasDuplicateFill = true;
+      duplicateDeadlineNs = scheduledNs + MAX_DUPLICATE_DELAY_NS;
       duplicateFill.copyFrom(update);
     }
   }

@@ -102,6 +102,17 @@ class GeneratorTest {
   }
 
   @Test
+  void sendsNoDuplicateFillAfterLongPhaseWithoutFills() {
+    String fills =
+        "{duration: 1s, updates_per_second: 8, update_mix: {fill: 1}, duplicate_fills: 1}";
+    List<Drawn> updates =
+        drawUpdates(createWithPhases(fills + ", {duration: 100s}, " + fills), 0, 0);
+
+    assertEquals(2, updates.size());
+    assertEquals(2, updates.stream().map(Drawn::executionId).distinct().count());
+  }
+
+  @Test
   void executionIdsDifferAcrossProcessesAndRestarts() {
     Scenario scenario = createWithPhases("{" + LOAD + ", update_mix: {fill: 1}}");
     List<Drawn> restarted = drawUpdates(scenario, 0, 4 * SECOND_NS);

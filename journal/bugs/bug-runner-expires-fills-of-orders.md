@@ -1,0 +1,13 @@
+# The scenario runner repeated fills after their execution ids had expired
+
+- **Found by:** One overloaded run of `medium-orders.yaml`, which reported 840 `duplicated`. Its examples were not kept, and a second run had none.
+- **Cause:** The runner kept execution ids for 60 s, plus `update_timeout` and the longest fault: 73 s here, against the product's default of 7 days. That bounds a duplicate of the
+  update load. An order's fill, however, is repeated until it has a result, and that of a dead gateway as late as the final pass. Once its id had expired, it was booked
+  again. The checker was right, and the product kept its contract.
+- **Evidence:** In the clean second run, 2,300 repeated fills were answered as duplicates, up to 51.5 s after the first attempt. With a gateway killed at 5 s of 96 s and no overload,
+  697 fills were repeated after about 93 s, none was answered as a duplicate, and the checker reported 56 `duplicated` and 56 `lost`. Three small overloaded runs had
+  no violation; with a retention of 18 s, all three had `duplicated`. That the first run had this cause is an inference.
+- **Wrong guesses:** An update refused as `NOT_APPLIED` after it was sent; colliding execution ids after a restart; allowances that rewrite positions. Reading the code ruled these out.
+- **Fix:** A run with orders uses the default retention, at the cost of memory for all its fills. A deadline for repeats was rejected: it would leave fills unbooked.
+  The update load had the same fault: a duplicate waited for the next fill, even across a long phase without any. It is now omitted after 30 s.
+- **Test:** `ExecutionRetentionTest`, `GeneratorTest.sendsNoDuplicateFillAfterLongPhaseWithoutFills`.

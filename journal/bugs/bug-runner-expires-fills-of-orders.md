@@ -6,8 +6,10 @@
   again. The checker was right, and the product kept its contract.
 - **Evidence:** In the clean second run, 2,300 repeated fills were answered as duplicates, up to 51.5 s after the first attempt. With a gateway killed at 5 s of 96 s and no overload,
   697 fills were repeated after about 93 s, none was answered as a duplicate, and the checker reported 56 `duplicated` and 56 `lost`. Three small overloaded runs had
-  no violation; with a retention of 18 s, all three had `duplicated`. That the first run had this cause is an inference.
-- **Wrong guesses:** An update refused as `NOT_APPLIED` after it was sent; colliding execution ids after a restart; allowances that rewrite positions. Reading the code ruled these out.
+  no violation; with a retention of 4 s, they had 229, 135 and 61 `duplicated`, and 24, 20 and 9 `lost`.
+  That the first run had this cause is an inference.
+- **Wrong guesses:** An update refused as `NOT_APPLIED` after it was sent; colliding execution ids after a restart; allowances that rewrite positions. Reading the code supported none.
 - **Fix:** A run with orders uses the default retention, at the cost of memory for all its fills. A deadline for repeats was rejected: it would leave fills unbooked.
   The update load had the same fault: a duplicate waited for the next fill, even across a long phase without any. It is now omitted after 30 s.
+- **After the fix:** The same 96 s scenario has no violation, and 151 fills that were repeated after more than 80 s were answered as duplicates.
 - **Test:** `ExecutionRetentionTest`, `GeneratorTest.sendsNoDuplicateFillAfterLongPhaseWithoutFills`.

@@ -1,10 +1,10 @@
 # An independent review of replacements, allowances, backup and audit
 
-The method was to read the new code for a way to break a sentence of the manual, and then to try it. Reading found five wrong answers. Faults on real processes found none.
+The method was to read the new code for a way to break a sentence of the manual, and then to try it. Reading found seven wrong answers. Faults on real processes found none.
 
 ## Found and fixed
 
-The manual says that a replaced order holds the larger quantity at the larger price until the venue answers. Four paths ended the hold earlier. Each test is in `GatewayReplacementTest`,
+The manual says that a replaced order holds the larger quantity at the larger price until the venue answers. Six paths ended the hold earlier. Each test is in `GatewayReplacementTest`,
 with an order of 400 and a limit of 1,000, and failed before the fix.
 
 | Path | Before | Test |
@@ -13,6 +13,8 @@ with an order of 400 and a limit of 1,000, and failed before the fix.
 | A statement lists the order as pending cancellation, which in FIX hides a pending replacement. | 400 held, of 900 | `holdsReplacementThroughStatementWithPendingCancellation` |
 | A statement lists the pending `ClOrdID`, and a fill under the old terms then counts as the confirmation. | 370 held, of 870 | `holdsReplacementThroughFillThatHasItsPendingId` |
 | The confirmation has no price. The gateway's venue contract forbids that, but `OrderReport` allows it. | 400 held, of 800 | `holdsNewPriceAfterConfirmationWithoutPrice` |
+| A statement lists a filled order as pending replacement. Only entries with a `LeavesQty` counted. | 0 held, of 500 | `holdsReplacementOfFilledOrderThatStatementListsAsPending` |
+| A caller reuses the id of a failed attempt, whose background release then arrives. The id was the release's token; now each call has its own. | 400 held, of 900 | `releaseOfFailedAttemptKeepsLaterReplacementWithSameId` |
 
 The cause of the first: `saveState` took a `leavesQuantity` of 0 for the order's end. The checked model holds a replacement until its answer or a close, but its venue never confirms
 one for a filled order. Now only a `STATUS` report, a rejection, a close or a statement ends the hold.
@@ -23,7 +25,9 @@ The gateway removes a filled order from its index when it submits the fill, and 
 - Wait for the pipeline only when a message's `OrigClOrdID` matches no order. Chosen. Alone, it left a stale entry after a cancellation without `OrigClOrdID`
   (`releasesReplacementOfFilledOrder` failed), so a saved close now also removes a restored entry.
 
-The fifth: `import` resumed a book that the position file had as halted, if `FILE.limits.json` was from an earlier export (`ControlCommandsTest.olderLimitsFileLiftsNoHaltOfPositionFile`).
+The seventh: `import` applied a `FILE.limits.json` of an earlier export, and resumed books that had been halted since (`ControlCommandsTest.limitsFileOfAnotherExportResumesNoBook`).
+The first fix kept the halts that the position file shows. It missed a desk's halt and a lowered limit, so it was removed. The limits file now has its position file's checksum,
+and after a mismatch the books stay halted. Two exports with identical position files cannot be told apart, but then the pair equals the earlier export.
 
 ## Tried without a finding
 
@@ -37,12 +41,6 @@ The fifth: `import` resumed a book that the position file had as halted, if `FIL
 | HTTP with a foreign `Host`, a POST, an unknown book, and two of three members killed | Each is refused, the last with 503 and no rows. |
 
 Only read: the archive's checkpoint and cursors, the HTTP token, the page's escaping, the stack of changed allowances, the expired FX rate, and the refusal of orders that depend on unrecorded quantities.
-
-## Remaining limits, from reading
-
-- Nothing ties `FILE.limits.json` to its position file. An earlier one gives its own limits and hierarchy to books that have none, and lacks later halts of a desk or the firm.
-- A replacement's id is also the token of its release. A caller that reuses the id of a failed attempt can lose its hold to that attempt's background release. The manual requires a new id.
-- A statement ends the hold of a filled order, because it lists only working ones.
 
 ## The relaxed test
 

@@ -131,19 +131,21 @@ final class OrderSender implements AutoCloseable {
     if (original == null || original.book() != book || original.isSpread()) {
       return RiskStatus.UNKNOWN_ORDER;
     }
-    if (isUsed(order.clientOrderId())) {
+    Message request = FixMessages.createReplacement(originalId, order, risk.getNames()::formatId);
+    if (isUsed(order.clientOrderId()) || !pendingIds.add(order.clientOrderId())) {
       return RiskStatus.DUPLICATE;
     }
-    Message request = FixMessages.createReplacement(originalId, order, risk.getNames()::formatId);
-    RiskStatus status = risk.reserveReplacement(order, original.rowKey());
-    boolean needsRelease = status == RiskStatus.APPLIED;
+    boolean needsRelease = false;
     try {
+      RiskStatus status = risk.reserveReplacement(order, original.rowKey());
+      needsRelease = status == RiskStatus.APPLIED;
       needsRelease = needsRelease && !sendRequest(order, request, generation, () -> {});
       return needsRelease ? getRefusal(book) : status;
     } finally {
       if (needsRelease) {
-        releaseInBackground(
-            () -> risk.retryAction(() -> risk.releaseReplacement(original, order.clientOrderId())));
+        releaseInBackground(() -> releaseReplacement(original, order.clientOrderId()));
+      } else {
+        pendingIds.remove(order.clientOrderId());
       }
     }
   }
@@ -286,6 +288,14 @@ final class OrderSender implements AutoCloseable {
         // The gateway has stopped. The statement after its next start releases it.
       }
     });
+  }
+
+  private void releaseReplacement(TrackedOrder original, String replacementId) {
+    try {
+      risk.retryAction(() -> risk.releaseReplacement(original, replacementId));
+    } finally {
+      pendingIds.remove(replacementId);
+    }
   }
 
   private void releaseOrder(Order order, TrackedOrder tracked) {

@@ -164,7 +164,8 @@ final class StatementApplier {
   /** An entry without a SecurityID has the decimal places of its order. */
   private boolean isWorking(VenueReport entry) {
     TrackedOrder order = orders.findListedOrder(entry);
-    return (order == null ? entry : entry.withOrder(order)).getLeavesQuantity() > 0;
+    return (order == null ? entry : entry.withOrder(order)).getLeavesQuantity() > 0
+        || (order != null && entry.mayAwaitReplacement());
   }
 
   private void addOrder(long book, VenueReport entry, BookStatement part) {

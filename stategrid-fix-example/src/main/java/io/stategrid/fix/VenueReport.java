@@ -106,6 +106,12 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
         && !isResent();
   }
 
+  /** A pending cancellation takes precedence over a pending replacement, and so may hide one. */
+  boolean mayAwaitReplacement() {
+    char status = fields.getCode(OrdStatus.FIELD);
+    return status == OrdStatus.PENDING_REPLACE || status == OrdStatus.PENDING_CANCEL;
+  }
+
   boolean isMarketOrder() {
     return fields.getCode(OrdType.FIELD) == OrdType.MARKET;
   }
@@ -251,11 +257,9 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
 
   /** Converts a statement's entry for {@code order}. */
   OrderReport createListedOrder(TrackedOrder order) {
-    // A pending cancellation takes precedence over a pending replacement, and so may hide one.
-    char status = fields.getCode(OrdStatus.FIELD);
-    boolean isPending = status == OrdStatus.PENDING_REPLACE || status == OrdStatus.PENDING_CANCEL;
     OrderReport.Builder builder =
-        createOrderBuilder(isPending ? ReportType.DELAYED_STATUS : ReportType.STATUS, order);
+        createOrderBuilder(
+            mayAwaitReplacement() ? ReportType.DELAYED_STATUS : ReportType.STATUS, order);
     String clientOrderId = findClientId();
     return (clientOrderId == null ? builder : builder.setClientOrderId(clientOrderId)).build();
   }

@@ -2,7 +2,11 @@ package io.stategrid.fix;
 
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.stategrid.GridException;
+import io.stategrid.Outcome;
+import io.stategrid.UpdateResult;
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.LimitChange;
@@ -11,6 +15,8 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -96,6 +102,47 @@ class GatewayReplacementTest extends VenueModelFixture {
     assertTrading(0, 900);
     model.fillOrder(order, 30, "");
     assertTrading(30, 870);
+  }
+
+  @Test
+  void holdsReplacementOfFilledOrderThatStatementListsAsPending() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    model.fillOrder(order, 400, "");
+    model.acceptOrder("c", otherBook, 1);
+    // The model lists no filled order, so the entry of another one becomes its entry.
+    String entry = model.createReport(order, "I", "39=E");
+    model.orderReplyEditor = entries -> List.of(VenueModel.editReport(entries.getFirst(), entry));
+    skipNumber();
+    assertTrading(400, 500);
+    session.sendMessage("9", "37=V1|11=b|41=a|39=2|434=2");
+    assertTrading(400, 0);
+  }
+
+  @Test
+  void releaseOfFailedAttemptKeepsLaterReplacementWithSameId() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    CountDownLatch secondAttempt = new CountDownLatch(1);
+    CountDownLatch release = new CountDownLatch(1);
+    UpdateInterceptor interceptor =
+        (name, update) -> {
+          if (name.equals("risk.reserve_replacement") && attemptCount.incrementAndGet() == 1) {
+            return new UpdateResult<>(Outcome.UNKNOWN, null, 0, null);
+          }
+          if (!name.equals("risk.release_replacement")) {
+            return update.call();
+          }
+          secondAttempt.await();
+          UpdateResult<?> result = update.call();
+          release.countDown();
+          return result;
+        };
+    gateway.close();
+    startGateway(interceptor.createMember(grid));
+    assertThrows(GridException.class, () -> replaceOrder("a", "b", 900, PRICE));
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    secondAttempt.countDown();
+    release.await();
+    assertTrading(0, 900);
   }
 
   @Test

@@ -12,9 +12,20 @@ final class CheckedOrders {
    * An order as in {@link OrderArguments}.
    *
    * @param token identifies the call, so that it releases only a reservation that is its own
+   * @param replacementToken the digest of a replacement's id, or 0
    */
   record Request(
-      long instrument, long quantity, long price, String orderId, long token, String caller) {
+      long instrument,
+      long quantity,
+      long price,
+      String orderId,
+      long token,
+      String caller,
+      long replacementToken) {
+    Request(long instrument, long quantity, long price, String orderId, long token, String caller) {
+      this(instrument, quantity, price, orderId, token, caller, 0);
+    }
+
     Request(OrderArguments order, long token, String caller) {
       this(order.instrument(), order.quantity(), order.price(), order.orderId(), token, caller);
     }

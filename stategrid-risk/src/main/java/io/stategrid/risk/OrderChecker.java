@@ -226,7 +226,6 @@ public final class OrderChecker {
    * replacementId} as its client order id, a statement settles it, or {@link #releaseReplacement}.
    * One that holds no more passes an exceeded limit.
    *
-   * @param replacementId new for each attempt, because a failed one is released in the background
    * @param order its id in the book, its new price, and its new quantity including its fills
    * @return the status {@code UNKNOWN_ORDER} unless such an order works on that side
    * @throws GridException as {@link #reserveOrder} does
@@ -234,7 +233,15 @@ public final class OrderChecker {
   public OrderDecision reserveReplacement(long book, OrderArguments order, String replacementId) {
     order.checkScale();
     awaitRecords(book);
-    Request request = new Request(order, OrderReport.computeDigest(replacementId), caller);
+    Request request =
+        new Request(
+            order.instrument(),
+            order.quantity(),
+            order.price(),
+            order.orderId(),
+            lastToken.incrementAndGet(),
+            caller,
+            OrderReport.computeDigest(replacementId));
     return reserveAtOwner(book, request, CheckedOrders.REPLACE, CheckedOrders.RELEASE_REPLACEMENT);
   }
 

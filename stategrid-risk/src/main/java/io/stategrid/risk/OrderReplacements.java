@@ -32,7 +32,8 @@ final class OrderReplacements {
     if (refusal != null) {
       return refusal;
     }
-    order.setLong(REPLACEMENT_TOKEN, request.token());
+    order.setLong(OrderState.RESERVATION_TOKEN, request.token());
+    order.setLong(REPLACEMENT_TOKEN, request.replacementToken());
     order.setLong(REPLACEMENT_QUANTITY, Math.absExact(request.quantity()));
     order.setLong(REPLACEMENT_PRICE, Math.absExact(request.price()));
     order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
@@ -67,9 +68,12 @@ final class OrderReplacements {
     return isRemoved;
   }
 
+  /** {@code token} is that of the call that has reserved the replacement, or its id's digest. */
   static boolean removeReplacement(ProcessorContext context, String orderId, long token) {
     Row<OrderState> order = OrderRows.getState(context, orderId);
-    if (order.getLong(REPLACEMENT_TOKEN) != token) {
+    long replacementToken = order.getLong(REPLACEMENT_TOKEN);
+    if (replacementToken == 0
+        || (token != replacementToken && token != order.getLong(OrderState.RESERVATION_TOKEN))) {
       return false;
     }
     clearReplacement(order);

@@ -12,6 +12,7 @@ import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskScope;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,6 +23,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -32,8 +35,10 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The hierarchy, and the limits and halts that no column of a position file holds. An export writes
  * them as JSON beside its file.
+ *
+ * @param positionChecksum that of the position file; 0 until it is written
  */
-record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
+record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntry> parents) {
   /** Amounts are fixed-point, and {@link LimitChange#NO_LIMIT} if absent. */
   record BookEntry(
       String name,
@@ -109,7 +114,7 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
                 controls.listHalts(RiskScope.ofBook(book))));
       }
     }
-    return new ControlFile(books, parents);
+    return new ControlFile(0, books, parents);
   }
 
   /** Returns null if the position file has none beside it. */
@@ -126,10 +131,23 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
     }
   }
 
+  /** Returns false if the position file is another export's, or was edited. */
+  boolean matchesFile(Path positionFile) throws IOException {
+    return positionChecksum == computeChecksum(positionFile);
+  }
+
+  private static long computeChecksum(Path path) throws IOException {
+    try (CheckedInputStream input =
+        new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue();
+    }
+  }
+
   void writeFile(Path positionFile) throws IOException {
     Files.write(
         getPath(positionFile),
-        MAPPER.writeValueAsBytes(this),
+        MAPPER.writeValueAsBytes(new ControlFile(computeChecksum(positionFile), books, parents)),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
@@ -139,11 +157,8 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
    * Gives the halted {@code bookIds} their limits, halts and parents. A parent keeps the limits
    * that it has in this cluster. Returns the books that need no {@link Halt#UNSPECIFIED_REASON}
    * now.
-   *
-   * @param haltedIds the books that the position file halts. Each keeps that halt unless this file,
-   *     which may be older, has another full one.
    */
-  List<Long> restoreControls(Grid grid, Set<Long> bookIds, Set<Long> haltedIds) {
+  List<Long> restoreControls(Grid grid, Set<Long> bookIds) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
     Set<String> names = bookIds.stream().map(registry::formatId).collect(Collectors.toSet());
@@ -152,11 +167,8 @@ record ControlFile(List<BookEntry> books, List<ParentEntry> parents) {
       if (names.contains(book.name())) {
         RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
         restoreBook(controls, registry, scope, book);
-        boolean wouldLoseHalt =
-            haltedIds.contains(scope.id()) && book.halts().stream().allMatch(Halt::reduceOnly);
-        if (!wouldLoseHalt
-            && book.halts().stream()
-                .noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
+        if (book.halts().stream()
+            .noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
           restoredBooks.add(scope.id());
         }
       }

@@ -61,7 +61,6 @@ final class FileComparison {
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final List<Long> booksToHalt = new ArrayList<>();
   private final Set<Long> alreadyHaltedBooks = new HashSet<>();
-  private final Set<Long> booksHaltedByFile = new HashSet<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
   private final Set<Long> omittedBookIds = new TreeSet<>();
   private final Set<Long> booksWithOrders = new TreeSet<>();
@@ -190,11 +189,6 @@ final class FileComparison {
     return !booksLosingOrders.contains(book) && !alreadyHaltedBooks.contains(book);
   }
 
-  /** Returns those of {@link #getBooksLosingLimits} that the file itself has as halted. */
-  Set<Long> getBooksHaltedByFile() {
-    return booksHaltedByFile;
-  }
-
   /** Returns the books whose parent, other limits or halts the cluster lacks. */
   Set<Long> getBooksLosingLimits() {
     return booksLosingLimits;
@@ -296,9 +290,6 @@ final class FileComparison {
     if (state != null) {
       if (book.hasOtherLimits() && !stored.hasOtherLimits) {
         booksLosingLimits.add(book.getId());
-        if (state.halted()) {
-          booksHaltedByFile.add(book.getId());
-        }
       }
       if (!book.hasStateValues()) {
         state = state.withValuesOf(stored.getState());

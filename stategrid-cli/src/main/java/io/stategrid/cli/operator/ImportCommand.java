@@ -141,6 +141,12 @@ public final class ImportCommand extends ClusterCommand {
       source = new ImportSource(path, format, file -> checkFile(file, output));
     }
     controlFile = ControlFile.findFile(path);
+    if (controlFile != null && !controlFile.matchesFile(path)) {
+      output.printf(
+          "Ignoring %s: it is from another export, or %s has changed since.%n",
+          ControlFile.getPath(path), path);
+      controlFile = null;
+    }
     if (csv.isDryRun) {
       source.checkValidity();
       return 0;
@@ -358,8 +364,7 @@ public final class ImportCommand extends ClusterCommand {
     Set<Long> haltedBooks = new TreeSet<>(comparison.getBooksLosingLimits());
     if (controlFile != null && mayRestore) {
       RiskControls controls = new RiskControls(grid);
-      for (long book :
-          controlFile.restoreControls(grid, haltedBooks, comparison.getBooksHaltedByFile())) {
+      for (long book : controlFile.restoreControls(grid, haltedBooks)) {
         if (comparison.isHaltedOnlyForLimits(book) && !booksHaltedByCutoff.contains(book)) {
           controls.resumeScope(RiskScope.ofBook(book), Halt.UNSPECIFIED_REASON);
           haltedBooks.remove(book);

@@ -95,16 +95,17 @@ class ControlCommandsTest {
   }
 
   @Test
-  void olderLimitsFileLiftsNoHaltOfPositionFile(@TempDir Path directory) throws IOException {
+  void limitsFileOfAnotherExportResumesNoBook(@TempDir Path directory) throws IOException {
     Path export = directory.resolve("export.csv");
     Path limitsPath = directory.resolve("export.csv.limits.json");
     cluster.runCommand("export", export).assertMatches(0);
     byte[] olderLimits = Files.readAllBytes(limitsPath);
-    runCommand("halt --book EQ-1 --reason news").assertMatches(0);
+    runCommand("halt --desk Equities --reason news").assertMatches(0);
+    runCommand("set-limit --book PLAIN --create --net 5").assertMatches(0);
     cluster.runCommand("export", export).assertMatches(0);
     Files.write(limitsPath, olderLimits);
     try (OperatedCluster other = new OperatedCluster(directory)) {
-      other.runCommand("import", export).assertMatches(0, "These books are halted");
+      other.runCommand("import", export).assertMatches(0, "These books are halted", "Ignoring");
       other.runCommand("reconcile").assertMatches(1, "EQ-1");
     }
   }

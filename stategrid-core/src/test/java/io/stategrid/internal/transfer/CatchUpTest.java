@@ -138,14 +138,8 @@ class CatchUpTest {
   /** The source's log ends in an older epoch, so the new primary may lack some of its entries. */
   @Test
   void snapshotFromFormerPrimaryNeedsEntryOfCurrentEpoch() {
-    CountingSink sink = addFollower();
+    CountingSink sink = startSnapshotFromReplica();
     LogFollower follower = followers.getFirst();
-    sink.lastIndex = -1;
-    chunkCount = 100;
-    appendEntries(10);
-    follower.setReplicas(new long[] {MEMBER_ID}, false);
-    follower.fetch();
-    IntStream.range(0, 6).forEach(_ -> runStep());
 
     follower.follow(EPOCH + 1, MEMBER_ID + 1);
     assertTrue(follower.isLoadingSnapshot());
@@ -159,14 +153,8 @@ class CatchUpTest {
   /** Until it pushes, a new primary may still have to adopt the log that the follower holds. */
   @Test
   void restartedTransferTakesNothingFromPrimaryThatHasOnlyFenced() {
-    CountingSink sink = addFollower();
+    CountingSink sink = startSnapshotFromReplica();
     LogFollower follower = followers.getFirst();
-    sink.lastIndex = -1;
-    chunkCount = 100;
-    appendEntries(10);
-    follower.setReplicas(new long[] {MEMBER_ID}, false);
-    follower.fetch();
-    IntStream.range(0, 6).forEach(_ -> runStep());
 
     responderId = MEMBER_ID + 1;
     follower.follow(EPOCH + 1, responderId);
@@ -288,6 +276,18 @@ class CatchUpTest {
       runStep();
     }
     assertTrue(followers.getFirst().isSourceSilentFor(200_000_000));
+  }
+
+  private CountingSink startSnapshotFromReplica() {
+    CountingSink sink = addFollower();
+    LogFollower follower = followers.getFirst();
+    sink.lastIndex = -1;
+    chunkCount = 100;
+    appendEntries(10);
+    follower.setReplicas(new long[] {MEMBER_ID}, false);
+    follower.fetch();
+    IntStream.range(0, 6).forEach(_ -> runStep());
+    return sink;
   }
 
   private CountingSink addFollower() {

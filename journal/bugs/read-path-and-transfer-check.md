@@ -41,7 +41,7 @@ No seed of the seeded simulation refuses a low priority. `OverloadFaultsTest` do
 
 ## Runs
 
-All ran on 3 shared cores, so their timings say little. The core's sources are equal in `c1a5e432`, `66c3cf40` and `6b20a4d3`.
+All ran on 3 shared cores, so their timings say little. The core's sources differ by only one comment in `c1a5e432`, `66c3cf40` and `6b20a4d3`.
 
 | Run | Commit | Result |
 | --- | --- | --- |

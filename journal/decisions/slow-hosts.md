@@ -60,7 +60,7 @@ The kill has one run each, and nothing here aimed at it. No update failed after 
 
 The first run of the new code still had the former disk rule, and a coordinator that resigned last. Of 150 seeds with `--faults SLOW_HOST`, five had an update above 500 ms.
 Three narrow links took up to 553 ms. One host with duty cycles of 54 ms took 623 ms. One narrow link with `required_backups=0` took 1.4 s,
-presumably because its successor needs the slow primary's log. The simulation bounds the latency at 750 ms, and not without a required backup.
+presumably because its successor needs the slow primary's log. The simulation bounds the latency at 500 ms, and not without a required backup.
 
 ## Mechanisms removed
 

@@ -7,9 +7,13 @@
 - **Evidence:** In the clean second run, 2,300 repeated fills were answered as duplicates, up to 51.5 s after the first attempt. With a gateway killed at 5 s of 96 s and no overload,
   697 fills were repeated after about 93 s, none was answered as a duplicate, and the checker reported 56 `duplicated` and 56 `lost`. Three small overloaded runs had
   no violation; with a retention of 4 s, they had 229, 135 and 61 `duplicated`, and 24, 20 and 9 `lost`.
-  That the first run had this cause is an inference.
+- **Not proven:** That the first run had this cause. It had no `lost`, and took 20 to 30 s longer than clean runs, which fits a drain timeout and repeats at about 80 s. Simulated in the
+  second run's history, the expiry of the 100 oldest repeated fills gives 47 `duplicated` and no `lost`; that of the 1,000 oldest gives 611 and 91. The oldest tend to have
+  a refused attempt as well, which makes the checker call their effect `duplicated`.
 - **Wrong guesses:** An update refused as `NOT_APPLIED` after it was sent; colliding execution ids after a restart; allowances that rewrite positions. Reading the code supported none.
 - **Fix:** A run with orders uses the default retention, at the cost of memory for all its fills. A deadline for repeats was rejected: it would leave fills unbooked.
   The update load had the same fault: a duplicate waited for the next fill, even across a long phase without any. It is now omitted after 30 s.
 - **After the fix:** The same 96 s scenario has no violation, and 151 fills that were repeated after more than 80 s were answered as duplicates.
+- **Second fault:** With the drain and reconciliation timeouts shortened, three overloaded runs had no `duplicated`, but 136 to 200 `capacity_leaked`. The final pass skipped its own
+  process's gateway, even if that had not closed. Now it does not, and the three runs have no violation. No test covers this, because it needs a timeout of 30 s to pass.
 - **Test:** `ExecutionRetentionTest`, `GeneratorTest.sendsNoDuplicateFillAfterLongPhaseWithoutFills`.

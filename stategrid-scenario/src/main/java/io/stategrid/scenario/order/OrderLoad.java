@@ -121,7 +121,9 @@ public final class OrderLoad implements AutoCloseable {
         .daemon()
         .start(() -> {
           if (books.isEmpty()) {
-            reconcileJournals(other -> other.belongsTo(setup.processIndex()));
+            reconcileJournals(other ->
+                other.belongsTo(setup.processIndex())
+                    && !other.getName().equals(journal.getName()));
             openAllowances();
           }
           try (MetricsRecorder metrics = processMetrics.openThread("orders")) {
@@ -135,7 +137,7 @@ public final class OrderLoad implements AutoCloseable {
   }
 
   /**
-   * Reconciles the gateways of this machine that have died for good.
+   * Reconciles the gateways of this machine that have died or have not closed, this one included.
    *
    * @param hasAllGateways whether no other machine has any, so that no book may hold anything
    */
@@ -213,7 +215,7 @@ public final class OrderLoad implements AutoCloseable {
     List<VenueJournal> journals =
         VenueJournal.openAll(setup.directory()).stream()
             .filter(isSelected)
-            .filter(other -> !other.isClosed() && !other.getName().equals(journal.getName()))
+            .filter(other -> !other.isClosed())
             .toList();
     if (journals.isEmpty()) {
       return true;

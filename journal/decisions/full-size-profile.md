@@ -95,3 +95,29 @@ fell from 28 to 12 ms. Each update is still applied by 12 agents that also own p
 
 `medium-peak.yaml` at `47f1a00b` acknowledged 439, 538 and 340 thousand of 2M updates/s, with 91, 92 and 86% local reads. With `owners_per_host=3` it
 acknowledged 562, 631 and 539 thousand, with 53, 58 and 60%. The machine was saturated in both, so the default stayed 1.
+
+## After the second round of tuning
+
+`fb9d6500` against `3e3f2aaf`, alternating, each with its own runner. The later runner draws a read 35 ns cheaper, which is 0.7 of the cores saved, and spreads its
+periodic reports over 50 ms; that change was not timed alone. Three of the six runs waited for the CPU for longer than their 55 s, and were not repeated.
+
+| Commit | CPU wait, s | Local reads, % | Failed updates/s | Update p50; p99, ms | Cores | Read, ns | Allocated for an update, bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `fb9d6500` | 59, 66, 14 | 96.4, 97.8, 99.3 | 6,446, 22,883, 138 | 148, 166, 21; infinite, infinite, 688 | 28.6, 28.4, 26.0 | 618, 635, 583 | 320, 251, 169 |
+| `3e3f2aaf` | 82, 43, 2 | 99.75, 99.83, 99.75 | 2,119, 4,901, 1,185 | 19, 15, 14; 212, infinite, 163 | 23.7, 24.1, 23.7 | 530, 527, 495 | 44, 46, 49 |
+
+The gain is in the tail and in robustness, hardly in the agents: owners still take 3.5 to 4 cores, and relays with their standbys 4.8. Each gain of 10 to 20% in one JVM
+([promotion](promotion.md), [the row path](owner-row-path.md)) vanished at full size, probably because an agent that is cheaper for each update runs more, smaller cycles.
+[A read](direct-reads.md) waits about 240 ns for one cold line.
+
+The quiet run refused 1,185 marks a second, where three runs of an hour before refused none. Its owners took 3.5 cores and its processes without a role 1.1, so an owner
+may have lost its primaries in the warm-up. Runs of `medium-peak` and `medium-orders` logged "is slow: it stalls" for hosts without a fault. I did not trace it.
+`medium-peak` fell from 686,000 to 588,000 updates/s, and `budget blocking` rose from 1.0 to 2.2 ms; each is one run, on different machines, and is not traced either.
+
+With `release_delay=0`, 4% of the reads were local, and updates still had a p50 of 8.6 ms and a p99 of 24. So the delay is not all that keeps updates from 5 ms.
+After five times the load for 5 s (`medium-overload`), the throughput was 473,000 updates/s with 77% local reads, and the last phase had a p50 of 14 ms and 496 failed updates/s.
+
+No cluster of machines was measured: a read and an update still cost 1.7 and 2.2 times their budgets, so one machine has not yet left a question that needs more.
+
+`RowMemoryTest.restartsWithEveryRowUnderLowerLimit` expected a backup to free deleted rows within 20 ms, although it applies them up to 50 ms late. It failed on two commits once the
+backups' batches had doubled, with the last three rows freed after 22 ms. It now allows 55 ms for that, and still requires the next write to be accepted after 20.

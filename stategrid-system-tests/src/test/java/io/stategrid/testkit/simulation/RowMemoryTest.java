@@ -235,10 +235,11 @@ class RowMemoryTest {
         .forEach(key -> assertEquals(ReadStatus.PRESENT, read(COPIED, key)));
     assertRejected(put(COPIED, rowCount, 1));
     deleteRows(COPIED, rowCount);
+    assertEquals(Outcome.APPLIED, put(COPIED, rowCount, 1).outcome());
+    cluster.runFor(Duration.ofMillis(35)); // A backup applies a delete up to 50 ms late.
     cluster
         .getProcesses()
         .forEach(process -> assertTrue(getStatistic(process, "row_memory_bytes") < 20_000));
-    assertEquals(Outcome.APPLIED, put(COPIED, rowCount, 1).outcome());
   }
 
   @Test

@@ -5,12 +5,12 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
 import java.lang.System.Logger.Level;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,15 +18,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The allowances of one {@link OrderChecker}, and the thread that runs while it has any. */
+/**
+ * The allowances of one {@link OrderChecker}, and the thread that runs while it has any. It visits
+ * an allowance after an order, a reply or a sum that it awaits, and once per sum interval.
+ */
 final class AllowanceAgent {
-  /** An immutable index, in ascending order of the books. */
-  @SuppressWarnings("ArrayRecordComponent") // A lookup must not box its key.
-  private record Index(long[] books, LocalCheck[] checks, AllowanceHolder[] holders) {}
-
   private static final System.Logger LOGGER = System.getLogger(AllowanceAgent.class.getName());
-  private static final long POLL_INTERVAL_NS = 1_000_000;
-  private static final long IDLE_INTERVAL_NS = 4_000_000;
+  private static final long POLL_INTERVAL_NS = 5_000_000;
+  private static final long URGENT_INTERVAL_NS = 1_000_000;
   private static final long FAILURE_INTERVAL_NS = 1_000_000_000;
 
   private final Grid grid;
@@ -35,12 +34,16 @@ final class AllowanceAgent {
   private final BooleanSupplier isTerminated;
   private final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
   private final Row<?>[] headRows = {head};
-  private final Map<RiskScope, PeriodicSum> sumsByScope = new LinkedHashMap<>();
+  private final BookTotalRows totals = new BookTotalRows();
+  private final PeriodicSum.Batch batch = new PeriodicSum.Batch();
+  private final Map<RiskScope, PeriodicSum> sumsByRoot = new LinkedHashMap<>();
   private final SortedMap<Long, AllowanceHolder> holdersByBook = new TreeMap<>();
   private ParentVerifier.@Nullable View view;
-  private volatile Index index = new Index(new long[0], new LocalCheck[0], new AllowanceHolder[0]);
+  private volatile AllowanceIndex index = new AllowanceIndex(List.of());
   private final AtomicReference<@Nullable LocalCheck> lastChanged = new AtomicReference<>();
-  private final Set<AllowanceHolder> activeHolders = new LinkedHashSet<>();
+  private final ArrayDeque<AllowanceHolder> scheduledHolders = new ArrayDeque<>();
+  private final Set<AllowanceHolder> holdersAwaitingSum = new LinkedHashSet<>();
+  private volatile long urgentEndNs;
   private long nextFullPassNs;
   private boolean isRunning;
 
@@ -53,15 +56,18 @@ final class AllowanceAgent {
 
   /** Allocates nothing. */
   @Nullable LocalCheck findCheck(long book) {
-    Index current = index;
-    int position = Arrays.binarySearch(current.books(), book);
-    return position < 0 ? null : current.checks()[position];
+    return index.findCheck(book);
+  }
+
+  /** Shortens the next waits of the agent, because a caller or an allowance depends on a reply. */
+  void expediteReports() {
+    urgentEndNs = timer.getTimeNs() + POLL_INTERVAL_NS;
   }
 
   void addAllowance(long book, AllowanceBalance balance, long maxAmount) {
     LocalCheck check = new LocalCheck(grid, timer, book, balance, lastChanged);
     AllowanceHolder holder =
-        new AllowanceHolder(grid, timer, check, maxAmount, verifier.getWaitNs());
+        new AllowanceHolder(grid, totals, check, maxAmount, verifier.getWaitNs(), timer.getTimeNs());
     synchronized (this) {
       if (holdersByBook.putIfAbsent(book, holder) != null) {
         throw new IllegalStateException(
@@ -80,16 +86,14 @@ final class AllowanceAgent {
   }
 
   private synchronized void removeAllowance(AllowanceHolder holder) {
-    holdersByBook.remove(holder.check.book);
-    publishIndex();
+    // A finished holder may be visited again, when its book has a new one.
+    if (holdersByBook.remove(holder.check.book, holder)) {
+      publishIndex();
+    }
   }
 
   private void publishIndex() {
-    index =
-        new Index(
-            holdersByBook.keySet().stream().mapToLong(Long::longValue).toArray(),
-            holdersByBook.values().stream().map(holder -> holder.check).toArray(LocalCheck[]::new),
-            holdersByBook.values().toArray(AllowanceHolder[]::new));
+    index = new AllowanceIndex(List.copyOf(holdersByBook.values()));
   }
 
   private synchronized boolean continuesRunning() {
@@ -99,83 +103,136 @@ final class AllowanceAgent {
 
   private void runAgent() {
     nextFullPassNs = timer.getTimeNs();
-    while (continuesRunning()) {
-      try {
-        pollReports();
-        verifyAllowances();
-        boolean isIdle = activeHolders.isEmpty();
-        activeHolders.removeIf(holder -> !holder.isBusy());
-        timer.parkThread(isIdle ? IDLE_INTERVAL_NS : POLL_INTERVAL_NS);
-      } catch (RuntimeException exception) {
-        // Without the agent, allowances expire and orders fall back to the owner.
-        if (!isTerminated.getAsBoolean()) {
-          LOGGER.log(Level.WARNING, "cannot maintain the allowances", exception);
-          timer.parkThread(FAILURE_INTERVAL_NS);
+    expediteReports();
+    try (ReportSender sender = new ReportSender(grid)) {
+      while (continuesRunning()) {
+        try {
+          runCycle(sender);
+          boolean isUrgent = timer.getTimeNs() - urgentEndNs < 0;
+          timer.parkThread(isUrgent ? URGENT_INTERVAL_NS : POLL_INTERVAL_NS);
+        } catch (RuntimeException exception) {
+          // Without the agent, allowances expire and orders fall back to the owner.
+          if (!isTerminated.getAsBoolean()) {
+            LOGGER.log(Level.WARNING, "cannot maintain the allowances", exception);
+            timer.parkThread(FAILURE_INTERVAL_NS);
+          }
         }
       }
     }
   }
 
-  /** Visits only the changed and the busy allowances, and all of them once per sum interval. */
-  private void pollReports() {
-    long nowNs = timer.getTimeNs();
-    if (nowNs - nextFullPassNs >= 0) {
-      nextFullPassNs = nowNs + PeriodicSum.INTERVAL_NS;
-      Collections.addAll(activeHolders, index.holders());
+  private void runCycle(ReportSender sender) {
+    while (sender.pollCompletion()) {
+      // A holder is not removed while its report is in flight.
+      AllowanceHolder holder = Objects.requireNonNull(index.findHolder(sender.getCompletedBook()));
+      holder.applyResult(sender.getReply(), timer.getTimeNs());
+      scheduleHolder(holder);
     }
     for (LocalCheck check = lastChanged.getAndSet(null);
         check != null;
         check = check.takeNextChanged()) {
-      Index current = index;
-      int position = Arrays.binarySearch(current.books(), check.book);
-      if (position >= 0) {
-        activeHolders.add(current.holders()[position]);
+      AllowanceHolder holder = index.findHolder(check.book);
+      if (holder != null) {
+        scheduleHolder(holder);
       }
     }
-    activeHolders.removeIf(holder -> {
-      boolean isFinished = !holder.pollReport(nowNs);
-      if (isFinished) {
-        removeAllowance(holder);
-      }
-      return isFinished;
-    });
+    if (timer.getTimeNs() - nextFullPassNs >= 0) {
+      nextFullPassNs = timer.getTimeNs() + PeriodicSum.INTERVAL_NS;
+      index.holders.forEach(this::scheduleHolder);
+    }
+    // These come last, because a failure of the firm's partition or of a sum must stop no record.
+    visitHolders(sender);
+    refreshView();
+    if (pollSums()) {
+      visitHolders(sender);
+    }
   }
 
-  private void verifyAllowances() {
+  private void scheduleHolder(AllowanceHolder holder) {
+    if (!holder.isScheduled) {
+      holder.isScheduled = true;
+      scheduledHolders.add(holder);
+    }
+  }
+
+  private void visitHolders(ReportSender sender) {
+    long nowNs = timer.getTimeNs();
+    Hierarchy hierarchy = getSettledHierarchy(nowNs);
+    boolean isUrgent = false;
+    for (int count = scheduledHolders.size(); count > 0; count--) {
+      AllowanceHolder holder = scheduledHolders.remove();
+      holder.isScheduled = false;
+      if (hierarchy != null) {
+        if (!holder.hasHierarchy()) {
+          assignSum(holder, hierarchy, nowNs);
+        }
+        holder.verifyAllowance(hierarchy, nowNs);
+      }
+      if (!holder.pollReport(sender, nowNs)) {
+        removeAllowance(holder);
+        continue;
+      }
+      isUrgent |= holder.isUrgent();
+      if (holder.needsPolling()) {
+        scheduleHolder(holder);
+      } else if (holder.isAwaitingSum()) {
+        holdersAwaitingSum.add(holder);
+      }
+    }
+    if (isUrgent) {
+      expediteReports();
+    }
+  }
+
+  /** Returns the last hierarchy that was read, unless a sum for it must not start yet. */
+  private @Nullable Hierarchy getSettledHierarchy(long nowNs) {
+    ParentVerifier.View current = view;
+    return current == null || nowNs - current.readTimeNs() < verifier.getWaitNs()
+        ? null
+        : current.hierarchy();
+  }
+
+  private void refreshView() {
     if (grid.tryRead(Firm.KEY, headRows) == ReadStatus.STALE) {
       return;
     }
-    ParentVerifier.View current = view;
-    if (current == null || current.hierarchy().version() != head.getLong(HierarchyRows.VERSION)) {
-      current = verifier.getView(head.getLong(HierarchyRows.VERSION));
-      view = current;
-      sumsByScope.clear();
-      Collections.addAll(activeHolders, index.holders());
-      activeHolders.forEach(AllowanceHolder::clearHierarchy);
-    }
-    long nowNs = timer.getTimeNs();
-    if (nowNs - current.readTimeNs() < verifier.getWaitNs()) {
-      return;
-    }
-    for (PeriodicSum sum : sumsByScope.values()) {
-      if (sum.pollSum(grid, nowNs)) {
-        Collections.addAll(activeHolders, index.holders());
-      }
-    }
-    Hierarchy hierarchy = current.hierarchy();
-    for (AllowanceHolder holder : activeHolders) {
-      if (!holder.hasHierarchy()) {
-        holder.setHierarchy(hierarchy, listSums(hierarchy, holder.check.book, nowNs));
-      }
-      holder.verifyAllowance(hierarchy, nowNs);
+    long version = head.getLong(HierarchyRows.VERSION);
+    if (view == null || view.hierarchy().version() != version) {
+      view = verifier.getView(version);
+      sumsByRoot.clear();
+      index.holders.forEach(AllowanceHolder::clearHierarchy);
+      index.holders.forEach(this::scheduleHolder);
+      expediteReports();
     }
   }
 
-  private List<PeriodicSum> listSums(Hierarchy hierarchy, long book, long nowNs) {
-    return hierarchy.listParents(book).stream()
-        .filter(Parent::hasLimit)
-        .map(parent ->
-            sumsByScope.computeIfAbsent(parent.scope(), _ -> new PeriodicSum(parent, nowNs)))
-        .toList();
+  /** Returns whether a sum has completed, and schedules the holders that depend on it. */
+  private boolean pollSums() {
+    long nowNs = timer.getTimeNs();
+    boolean hasNewSum = false;
+    boolean hasCrossedLimit = false;
+    for (PeriodicSum sum : sumsByRoot.values()) {
+      PeriodicSum.Progress progress = sum.pollSum(nowNs);
+      hasNewSum |= progress != PeriodicSum.Progress.NONE;
+      hasCrossedLimit |= progress == PeriodicSum.Progress.CROSSED_LIMIT;
+    }
+    if (hasNewSum) {
+      (hasCrossedLimit ? index.holders : holdersAwaitingSum).forEach(this::scheduleHolder);
+      holdersAwaitingSum.clear();
+    }
+    return hasNewSum;
+  }
+
+  private void assignSum(AllowanceHolder holder, Hierarchy hierarchy, long nowNs) {
+    List<Parent> parents = hierarchy.listLimitedParents(holder.check.book);
+    if (parents.isEmpty()) {
+      holder.setHierarchy(hierarchy, null, List.of());
+      return;
+    }
+    Parent root = parents.getLast();
+    PeriodicSum sum =
+        sumsByRoot.computeIfAbsent(
+            root.scope(), _ -> new PeriodicSum(grid, batch, hierarchy, root, nowNs));
+    holder.setHierarchy(hierarchy, sum, sum.listTotals(parents));
   }
 }

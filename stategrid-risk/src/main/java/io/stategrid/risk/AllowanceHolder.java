@@ -2,18 +2,14 @@ package io.stategrid.risk;
 
 import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
-import io.stategrid.UpdateResult;
 import io.stategrid.risk.AllowanceProcessors.Reply;
 import io.stategrid.risk.AllowanceProcessors.Report;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Refills, verifies, shrinks and reports one allowance, on the thread of its agent. */
 final class AllowanceHolder {
-  private record PendingReport(
-      Report report, long timeNs, CompletableFuture<UpdateResult<Reply>> result) {}
-
   private static final long SUM_LIFETIME_NS = 2_000_000_000;
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
@@ -25,15 +21,23 @@ final class AllowanceHolder {
   /** A busy allowance covers the orders of this many sum intervals, so it needs no early sum. */
   private static final int DEMAND_INTERVAL_COUNT = 6;
 
+  /** With this many orders unrecorded, the rate of reports may limit that of orders. */
+  private static final int URGENT_RECORD_COUNT = 32;
+
   final LocalCheck check;
 
+  /** Whether it is in the agent's queue. */
+  boolean isScheduled;
+
   private final Grid grid;
-  private final Timer timer;
   private final long maxAmount;
   private final long waitNs;
   private final AllowanceBalance balance;
-  private final BookTotalRows totals = new BookTotalRows();
-  private @Nullable PendingReport pending;
+  private final BookTotalRows totals;
+  private @Nullable Report pendingReport;
+  private long reportTimeNs;
+  private boolean hasBackPressure;
+  private boolean hasBacklog;
   private long grantTimeNs;
   private long nextRenewalNs;
   private long nextRefillNs;
@@ -43,7 +47,8 @@ final class AllowanceHolder {
   private long demandAmount;
   private long targetAmount;
   private boolean hasHierarchy;
-  private List<PeriodicSum> sums = List.of();
+  private @Nullable PeriodicSum sum;
+  private List<PeriodicSum.Total> parentTotals = List.of();
   private boolean isListed;
   private boolean hasReadBook;
   private boolean hasUnverifiedAmount;
@@ -57,14 +62,14 @@ final class AllowanceHolder {
   private boolean fitsParents;
   private long verifiedStartNs;
 
-  AllowanceHolder(Grid grid, Timer timer, LocalCheck check, long maxAmount, long waitNs) {
+  AllowanceHolder(Grid grid, BookTotalRows totals, LocalCheck check, long maxAmount, long waitNs, long nowNs) {
     this.grid = grid;
-    this.timer = timer;
+    this.totals = totals;
     this.check = check;
     this.maxAmount = maxAmount;
     this.waitNs = waitNs;
     balance = check.balance;
-    nextRenewalNs = nextRefillNs = nextReportNs = nextBookReadNs = timer.getTimeNs();
+    nextRenewalNs = nextRefillNs = nextReportNs = nextBookReadNs = nowNs;
   }
 
   boolean hasHierarchy() {
@@ -76,16 +81,27 @@ final class AllowanceHolder {
     isVerified = false;
   }
 
-  /** Takes the sums of the book's limited parents. */
-  void setHierarchy(Hierarchy hierarchy, List<PeriodicSum> newSums) {
+  /** Takes the totals of the book's limited parents, and their sum unless there are none. */
+  void setHierarchy(
+      Hierarchy hierarchy, @Nullable PeriodicSum newSum, List<PeriodicSum.Total> newTotals) {
     hasHierarchy = true;
     isListed = !hierarchy.listParents(check.book).isEmpty();
-    sums = newSums;
+    sum = newSum;
+    parentTotals = newTotals;
   }
 
-  /** Returns whether it awaits a reply, a sum or a read, of which no event tells the agent. */
-  boolean isBusy() {
-    return pending != null || hasUnverifiedAmount || !isVerified || !hasReadBook;
+  /** Returns whether it awaits a time, a read or the session, of which no event tells the agent. */
+  boolean needsPolling() {
+    return !hasHierarchy || !hasReadBook || hasBackPressure || (sum == null && isAwaitingSum());
+  }
+
+  boolean isAwaitingSum() {
+    return hasUnverifiedAmount || !isVerified;
+  }
+
+  /** Returns whether orders may fall back to the owner unless the agent continues soon. */
+  boolean isUrgent() {
+    return hasBacklog || (isLow && (hasUnverifiedAmount || isRequesting(pendingReport)));
   }
 
   /**
@@ -94,15 +110,13 @@ final class AllowanceHolder {
    * @param nowNs is past the wait for {@code hierarchy}, and precedes this call
    */
   void verifyAllowance(Hierarchy hierarchy, long nowNs) {
-
+    if (sum != null && !sum.hasSum()) {
+      return;
+    }
+    long startNs = sum == null ? nowNs : sum.getStartNs();
     boolean fits = isListed;
-    long startNs = nowNs;
-    for (PeriodicSum sum : sums) {
-      if (!sum.hasSum()) {
-        return;
-      }
-      fits &= sum.getHeadroom() >= 0;
-      startNs = sum.getStartNs() - startNs < 0 ? sum.getStartNs() : startNs;
+    for (PeriodicSum.Total total : parentTotals) {
+      fits &= total.getHeadroom() >= 0;
     }
     boolean settlesRefill = hasUnverifiedAmount && startNs - (grantTimeNs + waitNs) >= 0;
     if (settlesRefill
@@ -118,61 +132,70 @@ final class AllowanceHolder {
         if (settlesRefill) {
           balance.settleRefill(fits);
         }
-        check.markChanged();
       }
-    } else if (hasUnverifiedAmount && isLow) {
-      sums.forEach(sum -> sum.requestSum(grantTimeNs + waitNs));
     }
   }
 
   /** Has one report in flight at a time. Returns false once the allowance is finished. */
-  boolean pollReport(long nowNs) {
-    PendingReport last = pending;
-    if (last != null) {
-      if (!last.result().isDone()) {
-        return true;
-      }
-      pending = null;
-      applyResult(last);
-    }
+  boolean pollReport(ReportSender sender, long nowNs) {
+    hasBackPressure = false;
     if (nowNs - nextBookReadNs >= 0) {
       readBook(nowNs);
     }
-    Report report;
+    Report report = null;
     synchronized (check) {
       if (balance.isFinished()) {
         return false;
       }
-      long requestedAmount = resizeBalance(nowNs);
-      boolean isDue = requestedAmount > 0 || balance.hasChanges() || nowNs - nextRenewalNs >= 0;
-      if (!isDue || nowNs - nextReportNs < 0) {
-        return true;
+      hasBacklog = balance.getAcceptedCount() - balance.getRecordedCount() >= URGENT_RECORD_COUNT;
+      if (pendingReport == null) {
+        long requestedAmount = resizeBalance(nowNs);
+        boolean isDue = requestedAmount > 0 || balance.hasChanges() || nowNs - nextRenewalNs >= 0;
+        if (isDue && nowNs - nextReportNs >= 0) {
+          report = balance.createReport(requestedAmount, nowNs);
+        }
       }
-      report = balance.createReport(requestedAmount, nowNs);
+      // The second bound is the demand of one and a half sum intervals.
+      isLow = balance.getUsableAmount() <= Math.min(targetAmount / 2, demandAmount / 4);
     }
-    pending =
-        new PendingReport(
-            report, nowNs, grid.updateAsync(AllowanceProcessors.REPORT, check.book, report));
+    if (isLow && hasUnverifiedAmount && sum != null) {
+      sum.requestSum(grantTimeNs + waitNs);
+    }
+    if (report != null) {
+      hasBackPressure = !sender.trySend(check.book, report);
+      pendingReport = hasBackPressure ? null : report;
+      reportTimeNs = nowNs;
+    }
     return true;
   }
 
-  private void applyResult(PendingReport sent) {
-    long nowNs = timer.getTimeNs(); // After the acknowledgement.
-    Reply reply = sent.result().isCompletedExceptionally() ? null : sent.result().join().value();
+  /**
+   * Ends the report in flight.
+   *
+   * @param reply null if it has failed
+   * @param nowNs follows its completion
+   */
+  void applyResult(@Nullable Reply reply, long nowNs) {
+    Report report = Objects.requireNonNull(pendingReport);
+    pendingReport = null;
     if (reply == null) {
       nextReportNs = nowNs + RETRY_INTERVAL_NS;
       return;
     }
-    nextRenewalNs = sent.timeNs() + Math.max(RETRY_INTERVAL_NS, reply.validityMs() * 400_000);
+    nextRenewalNs = reportTimeNs + Math.max(RETRY_INTERVAL_NS, reply.validityMs() * 400_000);
     synchronized (check) {
-      check.setReply(reply, sent.timeNs());
-      if (balance.applyReply(sent.report(), reply)) {
+      check.setReply(reply, reportTimeNs);
+      if (balance.applyReply(report, reply)) {
         grantTimeNs = nowNs;
         hasUnverifiedAmount = true;
-      } else if (sent.report().requestedTotal() > sent.report().grantedTotal()) {
+      } else if (isRequesting(report)) {
         nextRefillNs = nowNs + RETRY_INTERVAL_NS;
       }
     }
+  }
+
+  private static boolean isRequesting(@Nullable Report report) {
+    return report != null && report.requestedTotal() > report.grantedTotal();
   }
 
   private void readBook(long nowNs) {
@@ -197,15 +220,14 @@ final class AllowanceHolder {
   private long resizeBalance(long nowNs) {
     if (isVerified) {
       targetAmount = Math.min(isListed ? maxAmount : 0, computeShare(bookHeadroom, 1));
-      for (PeriodicSum sum : sums) {
-        targetAmount = Math.min(targetAmount, computeShare(sum.getHeadroom(), sum.getBookCount()));
+      for (PeriodicSum.Total total : parentTotals) {
+        targetAmount = Math.min(targetAmount, computeShare(total.getHeadroom(), total.getBookCount()));
       }
     }
     long usableAmount = balance.getUsableAmount();
     if (usableAmount - targetAmount > targetAmount / 2) {
       balance.returnExcess(targetAmount);
     }
-    isLow = usableAmount <= targetAmount / 2;
     boolean needsRefill =
         balance.isActive()
             && usableAmount <= targetAmount - Math.ceilDiv(targetAmount, 4)

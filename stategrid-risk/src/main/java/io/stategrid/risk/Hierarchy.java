@@ -53,6 +53,10 @@ record Hierarchy(
     return parentsByBook.getOrDefault(book, List.of());
   }
 
+  List<Parent> listLimitedParents(long book) {
+    return listParents(book).stream().filter(Parent::hasLimit).toList();
+  }
+
   /** Returns the book's desk, or else the firm. */
   RiskScope getParentScope(long book) {
     List<Parent> bookParents = listParents(book);

@@ -353,6 +353,7 @@ public final class OrderChecker {
           || timer.getTimeNs() - deadlineNs > 0) {
         throw new GridException("book=" + check.book + " has not confirmed the allowance's report");
       }
+      allowances.expediteReports();
       timer.parkThread(POLL_INTERVAL.toNanos());
     }
   }

@@ -2,89 +2,204 @@ package io.stategrid.risk;
 
 import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Repeats the sum of a desk or the firm for the {@link AllowanceAgent}. It never blocks: it comes
- * back to the books whose copy is stale, so that their waits overlap and delay no record.
+ * Repeats the sum of a desk, or those of the firm and its limited desks, for the {@link
+ * AllowanceAgent}. It reads each book once, and never blocks: it comes back to the books whose copy
+ * is stale, so that their waits overlap and delay no record.
  */
 final class PeriodicSum {
+  /** The sum of one limited desk or the firm. */
+  static final class Total {
+    private final Parent parent;
+    private long longAmount;
+    private long shortAmount;
+    private long grossAmount;
+    private long headroom;
+
+    private Total(Parent parent) {
+      this.parent = parent;
+    }
+
+    /** Returns what could be added to all three worst cases; negative past a limit. */
+    long getHeadroom() {
+      return headroom;
+    }
+
+    int getBookCount() {
+      return parent.books().size();
+    }
+
+    private void clearAmounts() {
+      longAmount = shortAmount = grossAmount = 0;
+    }
+
+    private void addBook(WorstCases cases) {
+      longAmount = Math.addExact(longAmount, cases.longAmount());
+      shortAmount = Math.addExact(shortAmount, cases.shortAmount());
+      grossAmount = Math.addExact(grossAmount, cases.grossAmount());
+    }
+
+    /** Returns whether it has crossed a limit. */
+    private boolean completeSum() {
+      boolean wasPastLimit = headroom < 0;
+      // Books that are read at different times can make both net amounts negative.
+      long netAmount = Math.max(0, Math.max(longAmount, shortAmount));
+      headroom =
+          Math.min(
+              parent.limits().netLimit() - netAmount, parent.limits().grossLimit() - grossAmount);
+      return wasPastLimit != (headroom < 0);
+    }
+  }
+
+  /** The result of {@link #pollSum}. */
+  enum Progress {
+    NONE,
+    COMPLETED,
+    CROSSED_LIMIT
+  }
+
+  /** Reusable holders of the books of one batch read. All sums of an agent share them. */
+  static final class Batch {
+    private static final int MAX_BOOK_COUNT = 10;
+
+    private final BookTotalRows[] books = new BookTotalRows[MAX_BOOK_COUNT];
+    private final int[] bookIndexes = new int[MAX_BOOK_COUNT];
+    private final Row<?>[] rows;
+    private final long[] routingKeys;
+    private final ReadStatus[] statuses;
+
+    Batch() {
+      Arrays.setAll(books, _ -> new BookTotalRows());
+      rows = Arrays.stream(books).flatMap(book -> Arrays.stream(book.rows)).toArray(Row<?>[]::new);
+      routingKeys = new long[rows.length];
+      statuses = new ReadStatus[rows.length];
+    }
+  }
+
   static final long INTERVAL_NS = 100_000_000;
 
-  private final Parent parent;
-  private final BookTotalRows book = new BookTotalRows();
-  private long dueNs;
-  private long runningStartNs;
-
-  /** The first {@link #unreadCount} are the books that the running sum lacks. */
+  private final Grid grid;
+  private final Batch batch;
+  private final long minIntervalNs;
+  private final Map<RiskScope, Total> totalsByScope = new LinkedHashMap<>();
   private final long[] books;
+  private final int[] partitionIds;
+  private final Total[][] totalsByBookIndex;
+
+  /** The indexes of the books that the running sum lacks. */
+  private final BitSet unreadBooks = new BitSet();
 
   private final BitSet stalePartitions = new BitSet();
-  private int unreadCount;
-  private WorstCases runningSum = WorstCases.ZERO;
+  private boolean isRunning;
+  private long dueNs;
+  private long runningStartNs;
   private boolean hasSum;
   private long startNs;
-  private long headroom;
 
-  PeriodicSum(Parent parent, long firstStartNs) {
-    this.parent = parent;
-    books = parent.books().stream().mapToLong(Long::longValue).toArray();
+  /**
+   * @param root the firm if it has a limit, or else a limited desk
+   */
+  PeriodicSum(Grid grid, Batch batch, Hierarchy hierarchy, Parent root, long firstStartNs) {
+    this.grid = grid;
+    this.batch = batch;
+    minIntervalNs = SharedSum.getMinIntervalNs(root.books());
+    books = root.books().stream().mapToLong(Long::longValue).toArray();
+    partitionIds = Arrays.stream(books).mapToInt(grid::getPartitionId).toArray();
+    Map<RiskScope, Total[]> totalsByParent = new LinkedHashMap<>();
+    totalsByBookIndex = new Total[books.length][];
+    Arrays.setAll(
+        totalsByBookIndex,
+        index ->
+            totalsByParent.computeIfAbsent(
+                hierarchy.getParentScope(books[index]),
+                _ -> listTotals(hierarchy.listLimitedParents(books[index])).toArray(Total[]::new)));
     dueNs = firstStartNs;
   }
 
-  /**
-   * Continues the running sum, or starts one that is due. Returns whether it has crossed a limit.
-   */
-  boolean pollSum(Grid grid, long nowNs) {
-    if (unreadCount == 0) {
+  /** Returns the totals of the limited parents of one of its books. */
+  List<Total> listTotals(List<Parent> parents) {
+    return parents.stream()
+        .map(parent -> totalsByScope.computeIfAbsent(parent.scope(), _ -> new Total(parent)))
+        .toList();
+  }
+
+  /** Continues the running sum, or starts one that is due. */
+  Progress pollSum(long nowNs) {
+    if (!isRunning) {
       if (nowNs - dueNs < 0) {
-        return false;
+        return Progress.NONE;
       }
       runningStartNs = nowNs;
-      runningSum = WorstCases.ZERO;
-      unreadCount = books.length;
+      totalsByScope.values().forEach(Total::clearAmounts);
+      unreadBooks.set(0, books.length);
     }
-    if (!addBooks(grid)) {
-      return false;
+    isRunning = false; // After an overflow, the totals are incomplete, so the next sum starts anew.
+    addBooks();
+    isRunning = !unreadBooks.isEmpty();
+    if (isRunning) {
+      return Progress.NONE;
     }
-    boolean wasPastLimit = headroom < 0;
     hasSum = true;
     startNs = runningStartNs;
     dueNs = startNs + INTERVAL_NS;
-    // Books that are read at different times can make both net amounts negative.
-    long netAmount = Math.max(0, Math.max(runningSum.longAmount(), runningSum.shortAmount()));
-    headroom =
-        Math.min(
-            parent.limits().netLimit() - netAmount,
-            parent.limits().grossLimit() - runningSum.grossAmount());
-    return wasPastLimit != (headroom < 0);
+    boolean hasCrossedLimit = false;
+    for (Total total : totalsByScope.values()) {
+      hasCrossedLimit |= total.completeSum();
+    }
+    return hasCrossedLimit ? Progress.CROSSED_LIMIT : Progress.COMPLETED;
   }
 
-  /** Returns whether the running sum is complete. */
-  private boolean addBooks(Grid grid) {
-    int staleCount = 0;
+  private void addBooks() {
     stalePartitions.clear();
-    for (int index = 0; index < unreadCount; index++) {
-      long id = books[index];
-      int partitionId = grid.getPartitionId(id);
-      if (stalePartitions.get(partitionId) || grid.tryRead(id, book.rows) == ReadStatus.STALE) {
-        stalePartitions.set(partitionId);
-        books[index] = books[staleCount];
-        books[staleCount++] = id;
-      } else {
-        runningSum = runningSum.addAmounts(book.computeWorstCases());
+    int bookCount = 0;
+    for (int index = unreadBooks.nextSetBit(0);
+        index >= 0;
+        index = unreadBooks.nextSetBit(index + 1)) {
+      if (!stalePartitions.get(partitionIds[index])) {
+        batch.bookIndexes[bookCount++] = index;
+      }
+      if (bookCount == Batch.MAX_BOOK_COUNT) {
+        addBatch(bookCount);
+        bookCount = 0;
       }
     }
-    unreadCount = staleCount;
-    return staleCount == 0;
+    addBatch(bookCount);
+  }
+
+  private void addBatch(int bookCount) {
+    int rowsPerBook = batch.rows.length / Batch.MAX_BOOK_COUNT;
+    for (int offset = 0; offset < bookCount; offset++) {
+      long book = books[batch.bookIndexes[offset]];
+      Arrays.fill(batch.routingKeys, offset * rowsPerBook, (offset + 1) * rowsPerBook, book);
+    }
+    var _ =
+        grid.tryReadBatch(batch.routingKeys, batch.rows, batch.statuses, bookCount * rowsPerBook);
+    for (int offset = 0; offset < bookCount; offset++) {
+      int index = batch.bookIndexes[offset];
+      if (batch.statuses[offset * rowsPerBook] == ReadStatus.STALE) {
+        stalePartitions.set(partitionIds[index]);
+        continue;
+      }
+      WorstCases cases = batch.books[offset].computeWorstCases();
+      for (Total total : totalsByBookIndex[index]) {
+        total.addBook(cases);
+      }
+      unreadBooks.clear(index);
+    }
   }
 
   /** Brings the next sum forward, unless the last one has started at {@code timeNs} or later. */
   void requestSum(long timeNs) {
     if (hasSum && startNs - timeNs < 0) {
-      long earliestNs =
-          startNs + Math.max(timeNs - startNs, SharedSum.getMinIntervalNs(parent.books()));
+      long earliestNs = startNs + Math.max(timeNs - startNs, minIntervalNs);
       dueNs = earliestNs - dueNs < 0 ? earliestNs : dueNs;
     }
   }
@@ -96,14 +211,5 @@ final class PeriodicSum {
   /** Returns a time before the first read of the last complete sum. */
   long getStartNs() {
     return startNs;
-  }
-
-  /** Returns what could be added to all three worst cases; negative past a limit. */
-  long getHeadroom() {
-    return headroom;
-  }
-
-  int getBookCount() {
-    return parent.books().size();
   }
 }

@@ -96,11 +96,11 @@ class FirmSimulationTest {
     }
   }
 
-  /** Returns a member whose read method shows the rows of {@code tables} as absent. */
+  /** Returns a member whose read methods with this prefix show the rows of {@code tables} as absent. */
   private static Grid hideRows(Grid grid, String methodName, Table<?>... tables) {
     return createProxy((_, method, arguments) -> {
       Object result = method.invoke(grid, arguments);
-      if (method.getName().equals(methodName)) {
+      if (method.getName().startsWith(methodName)) {
         for (Row<?> row : (Row<?>[]) arguments[1]) {
           if (List.of(tables).contains(row.getTable())) {
             row.delete();

@@ -3,10 +3,12 @@ package io.stategrid.risk;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.Processor;
+import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.testkit.simulation.Scheduler;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -95,6 +97,14 @@ final class SimulatedCaller {
                 // These do not block, and their callers may hold a monitor.
                 case "tryRead" ->
                     process.getClient().tryRead((long) arguments[0], (Row<?>[]) arguments[1]);
+                case "tryReadBatch" ->
+                    readBatch(
+                        process,
+                        (long[]) arguments[0],
+                        (Row<?>[]) arguments[1],
+                        (ReadStatus[]) arguments[2],
+                        (int) arguments[3]);
+                case "openSession" -> process.getNode().openSession((int) arguments[0]);
                 case "updateAsync" ->
                     process
                         .getClient()
@@ -116,6 +126,21 @@ final class SimulatedCaller {
                 default -> throw new UnsupportedOperationException(method.getName());
               };
             });
+  }
+
+  private static int readBatch(
+      SimulatedProcess process, long[] keys, Row<?>[] rows, ReadStatus[] statuses, int rowCount) {
+    int staleCount = 0;
+    for (int startIndex = 0, endIndex = 1; startIndex < rowCount; endIndex++) {
+      if (endIndex == rowCount || keys[endIndex] != keys[startIndex]) {
+        Row<?>[] group = Arrays.copyOfRange(rows, startIndex, endIndex);
+        ReadStatus status = process.getClient().tryRead(keys[startIndex], group);
+        Arrays.fill(statuses, startIndex, endIndex, status);
+        staleCount += status == ReadStatus.STALE ? group.length : 0;
+        startIndex = endIndex;
+      }
+    }
+    return staleCount;
   }
 
   boolean isDone() {

@@ -50,8 +50,9 @@ final class OpenAmounts {
       return;
     }
     long instrument = position.getLongKey();
-    PriceLevels levels = loadLevels(context, instrument);
-    if (levels.getLevelCount() > 0 && storeTotals(context, instrument, levels)) {
+    int levelCount = context.getRow(OrderTotals.TABLE, instrument).getInt(LEVEL_COUNT);
+    if (levelCount > 0
+        && storeTotals(context, instrument, PriceLevels.loadLevels(context, instrument, levelCount))) {
       BookRows.writeLimitSequence(limit, sequence);
     }
   }
@@ -78,8 +79,9 @@ final class OpenAmounts {
     if (totals.getInt(LEVEL_COUNT) != levels.getLevelCount()) {
       totals.setInt(LEVEL_COUNT, levels.getLevelCount());
     }
-    long increaseChange = levels.computeAmount(context, markPrice, 1) - totals.getLong(INCREASE);
-    long decreaseChange = levels.computeAmount(context, markPrice, -1) - totals.getLong(DECREASE);
+    levels.computeAmounts(context, markPrice);
+    long increaseChange = levels.getAmount(1) - totals.getLong(INCREASE);
+    long decreaseChange = levels.getAmount(-1) - totals.getLong(DECREASE);
     if (increaseChange == 0 && decreaseChange == 0) {
       return false;
     }

@@ -20,6 +20,7 @@ final class PositionRows {
     if (!position.exists()) {
       position.setBoolean(Position.MARK_ONLY, true);
     }
+    long oldPrice = position.getLong(Position.MARK_PRICE);
     long markPrice = Marks.recordMark(context, position, price, true);
     writePosition(
         context,
@@ -29,7 +30,9 @@ final class PositionRows {
         position.getLong(Position.QUANTITY),
         markPrice,
         sequence);
-    OpenAmounts.revalueOrders(context, position, limit, sequence);
+    if (markPrice != oldPrice) {
+      OpenAmounts.revalueOrders(context, position, limit, sequence);
+    }
   }
 
   /**
@@ -76,7 +79,8 @@ final class PositionRows {
   static void addTrade(
       ProcessorContext context, Row<Position> position, long quantity, long price, long sequence) {
     long oldQuantity = position.getLong(Position.QUANTITY);
-    long markPrice = position.getLong(Position.MARK_PRICE);
+    long oldPrice = position.getLong(Position.MARK_PRICE);
+    long markPrice = oldPrice;
     boolean needsPrice =
         markPrice == 0 || (oldQuantity == 0 && position.getLong(Position.MARK_SEQUENCE) != 0);
     if (needsPrice && price != 0) {
@@ -104,7 +108,9 @@ final class PositionRows {
     if (exposure.getBoolean(BookExposure.UNTRADED)) {
       recordFirstTrade(context, exposure);
     }
-    OpenAmounts.revalueOrders(context, position, limit, sequence);
+    if (markPrice != oldPrice) {
+      OpenAmounts.revalueOrders(context, position, limit, sequence);
+    }
   }
 
   /** Sets a position to a file's values. The mark's age and the order of ticks start again. */

@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * an allowance after an order, a reply or a sum that it awaits, and once per sum interval.
  */
 final class AllowanceAgent {
+  /** The agent's thread creates them, because a row is slower in any other thread. */
+  private static final class Rows {
+    final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
+    final Row<?>[] headRows = {head};
+    final BookTotalRows totals = new BookTotalRows();
+    final PeriodicSum.Batch batch = new PeriodicSum.Batch();
+  }
+
   private static final System.Logger LOGGER = System.getLogger(AllowanceAgent.class.getName());
   private static final long POLL_INTERVAL_NS = 5_000_000;
   private static final long URGENT_INTERVAL_NS = 1_000_000;
@@ -32,10 +40,6 @@ final class AllowanceAgent {
   private final Timer timer;
   private final ParentVerifier verifier;
   private final BooleanSupplier isTerminated;
-  private final Row<HierarchyRows.Head> head = Hierarchy.createHeadRow();
-  private final Row<?>[] headRows = {head};
-  private final BookTotalRows totals = new BookTotalRows();
-  private final PeriodicSum.Batch batch = new PeriodicSum.Batch();
   private final Map<RiskScope, PeriodicSum> sumsByRoot = new LinkedHashMap<>();
   private final SortedMap<Long, AllowanceHolder> holdersByBook = new TreeMap<>();
   private ParentVerifier.@Nullable View view;
@@ -67,7 +71,7 @@ final class AllowanceAgent {
   void addAllowance(long book, AllowanceBalance balance, long maxAmount) {
     LocalCheck check = new LocalCheck(grid, timer, book, balance, lastChanged);
     AllowanceHolder holder =
-        new AllowanceHolder(grid, totals, check, maxAmount, verifier.getWaitNs(), timer.getTimeNs());
+        new AllowanceHolder(grid, check, maxAmount, verifier.getWaitNs(), timer.getTimeNs());
     synchronized (this) {
       if (holdersByBook.putIfAbsent(book, holder) != null) {
         throw new IllegalStateException(
@@ -104,10 +108,11 @@ final class AllowanceAgent {
   private void runAgent() {
     nextFullPassNs = timer.getTimeNs();
     expediteReports();
+    Rows rows = new Rows();
     try (ReportSender sender = new ReportSender(grid)) {
       while (continuesRunning()) {
         try {
-          runCycle(sender);
+          runCycle(sender, rows);
           boolean isUrgent = timer.getTimeNs() - urgentEndNs < 0;
           timer.parkThread(isUrgent ? URGENT_INTERVAL_NS : POLL_INTERVAL_NS);
         } catch (RuntimeException exception) {
@@ -121,7 +126,7 @@ final class AllowanceAgent {
     }
   }
 
-  private void runCycle(ReportSender sender) {
+  private void runCycle(ReportSender sender, Rows rows) {
     while (sender.pollCompletion()) {
       // A holder is not removed while its report is in flight.
       AllowanceHolder holder = Objects.requireNonNull(index.findHolder(sender.getCompletedBook()));
@@ -141,10 +146,10 @@ final class AllowanceAgent {
       index.holders.forEach(this::scheduleHolder);
     }
     // These come last, because a failure of the firm's partition or of a sum must stop no record.
-    visitHolders(sender);
-    refreshView();
-    if (pollSums()) {
-      visitHolders(sender);
+    visitHolders(sender, rows);
+    refreshView(rows);
+    if (pollSums(rows)) {
+      visitHolders(sender, rows);
     }
   }
 
@@ -155,7 +160,7 @@ final class AllowanceAgent {
     }
   }
 
-  private void visitHolders(ReportSender sender) {
+  private void visitHolders(ReportSender sender, Rows rows) {
     long nowNs = timer.getTimeNs();
     Hierarchy hierarchy = getSettledHierarchy(nowNs);
     boolean isUrgent = false;
@@ -168,7 +173,7 @@ final class AllowanceAgent {
         }
         holder.verifyAllowance(hierarchy, nowNs);
       }
-      if (!holder.pollReport(sender, nowNs)) {
+      if (!holder.pollReport(sender, rows.totals, nowNs)) {
         removeAllowance(holder);
         continue;
       }
@@ -192,11 +197,11 @@ final class AllowanceAgent {
         : current.hierarchy();
   }
 
-  private void refreshView() {
-    if (grid.tryRead(Firm.KEY, headRows) == ReadStatus.STALE) {
+  private void refreshView(Rows rows) {
+    if (grid.tryRead(Firm.KEY, rows.headRows) == ReadStatus.STALE) {
       return;
     }
-    long version = head.getLong(HierarchyRows.VERSION);
+    long version = rows.head.getLong(HierarchyRows.VERSION);
     if (view == null || view.hierarchy().version() != version) {
       view = verifier.getView(version);
       sumsByRoot.clear();
@@ -207,12 +212,12 @@ final class AllowanceAgent {
   }
 
   /** Returns whether a sum has completed, and schedules the holders that depend on it. */
-  private boolean pollSums() {
+  private boolean pollSums(Rows rows) {
     long nowNs = timer.getTimeNs();
     boolean hasNewSum = false;
     boolean hasCrossedLimit = false;
     for (PeriodicSum sum : sumsByRoot.values()) {
-      PeriodicSum.Progress progress = sum.pollSum(nowNs);
+      PeriodicSum.Progress progress = sum.pollSum(rows.batch, nowNs);
       hasNewSum |= progress != PeriodicSum.Progress.NONE;
       hasCrossedLimit |= progress == PeriodicSum.Progress.CROSSED_LIMIT;
     }
@@ -232,7 +237,7 @@ final class AllowanceAgent {
     Parent root = parents.getLast();
     PeriodicSum sum =
         sumsByRoot.computeIfAbsent(
-            root.scope(), _ -> new PeriodicSum(grid, batch, hierarchy, root, nowNs));
+            root.scope(), _ -> new PeriodicSum(grid, hierarchy, root, nowNs));
     holder.setHierarchy(hierarchy, sum, sum.listTotals(parents));
   }
 }

@@ -33,7 +33,6 @@ final class AllowanceHolder {
   private final long maxAmount;
   private final long waitNs;
   private final AllowanceBalance balance;
-  private final BookTotalRows totals;
   private @Nullable Report pendingReport;
   private long reportTimeNs;
   private boolean hasBackPressure;
@@ -62,9 +61,8 @@ final class AllowanceHolder {
   private boolean fitsParents;
   private long verifiedStartNs;
 
-  AllowanceHolder(Grid grid, BookTotalRows totals, LocalCheck check, long maxAmount, long waitNs, long nowNs) {
+  AllowanceHolder(Grid grid, LocalCheck check, long maxAmount, long waitNs, long nowNs) {
     this.grid = grid;
-    this.totals = totals;
     this.check = check;
     this.maxAmount = maxAmount;
     this.waitNs = waitNs;
@@ -137,10 +135,10 @@ final class AllowanceHolder {
   }
 
   /** Has one report in flight at a time. Returns false once the allowance is finished. */
-  boolean pollReport(ReportSender sender, long nowNs) {
+  boolean pollReport(ReportSender sender, BookTotalRows totals, long nowNs) {
     hasBackPressure = false;
     if (nowNs - nextBookReadNs >= 0) {
-      readBook(nowNs);
+      readBook(totals, nowNs);
     }
     Report report = null;
     synchronized (check) {
@@ -198,7 +196,7 @@ final class AllowanceHolder {
     return report != null && report.requestedTotal() > report.grantedTotal();
   }
 
-  private void readBook(long nowNs) {
+  private void readBook(BookTotalRows totals, long nowNs) {
     nextBookReadNs = nowNs + STALE_READ_INTERVAL_NS;
     if (grid.tryRead(check.book, totals.rows) != ReadStatus.STALE) {
       hasReadBook = true;
@@ -221,7 +219,8 @@ final class AllowanceHolder {
     if (isVerified) {
       targetAmount = Math.min(isListed ? maxAmount : 0, computeShare(bookHeadroom, 1));
       for (PeriodicSum.Total total : parentTotals) {
-        targetAmount = Math.min(targetAmount, computeShare(total.getHeadroom(), total.getBookCount()));
+        targetAmount =
+            Math.min(targetAmount, computeShare(total.getHeadroom(), total.getBookCount()));
       }
     }
     long usableAmount = balance.getUsableAmount();

@@ -52,7 +52,8 @@ final class OpenAmounts {
     long instrument = position.getLongKey();
     int levelCount = context.getRow(OrderTotals.TABLE, instrument).getInt(LEVEL_COUNT);
     if (levelCount > 0
-        && storeTotals(context, instrument, PriceLevels.loadLevels(context, instrument, levelCount))) {
+        && storeTotals(
+            context, instrument, PriceLevels.loadLevels(context, instrument, levelCount))) {
       BookRows.writeLimitSequence(limit, sequence);
     }
   }

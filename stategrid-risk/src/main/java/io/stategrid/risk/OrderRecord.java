@@ -57,14 +57,17 @@ record OrderRecord(
   }
 
   static byte[] encodeRecords(List<OrderRecord> records) {
-    List<byte[]> ids =
-        records.stream().map(record -> record.order.orderId().getBytes(UTF_8)).toList();
-    ByteBuffer buffer =
-        ByteBuffer.allocate(ids.stream().mapToInt(id -> FIXED_LENGTH + id.length).sum());
+    byte[][] ids = new byte[records.size()][];
+    int length = 0;
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = records.get(index).order.orderId().getBytes(UTF_8);
+      length += FIXED_LENGTH + ids[index].length;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(length);
     for (int index = 0; index < records.size(); index++) {
       OrderArguments order = records.get(index).order;
       buffer.putLong(order.instrument()).putLong(order.quantity()).putLong(order.price());
-      buffer.putInt(ids.get(index).length).put(ids.get(index));
+      buffer.putInt(ids[index].length).put(ids[index]);
       OrderRecord record = records.get(index);
       buffer.putLong(record.chargedAmount).putLong(record.bookSequence);
       buffer.putLong(record.seen.markPrice()).putLong(record.seen.exposure());

@@ -87,7 +87,6 @@ final class PeriodicSum {
   static final long INTERVAL_NS = 100_000_000;
 
   private final Grid grid;
-  private final Batch batch;
   private final long minIntervalNs;
   private final Map<RiskScope, Total> totalsByScope = new LinkedHashMap<>();
   private final long[] books;
@@ -107,9 +106,8 @@ final class PeriodicSum {
   /**
    * @param root the firm if it has a limit, or else a limited desk
    */
-  PeriodicSum(Grid grid, Batch batch, Hierarchy hierarchy, Parent root, long firstStartNs) {
+  PeriodicSum(Grid grid, Hierarchy hierarchy, Parent root, long firstStartNs) {
     this.grid = grid;
-    this.batch = batch;
     minIntervalNs = SharedSum.getMinIntervalNs(root.books());
     books = root.books().stream().mapToLong(Long::longValue).toArray();
     partitionIds = Arrays.stream(books).mapToInt(grid::getPartitionId).toArray();
@@ -132,7 +130,7 @@ final class PeriodicSum {
   }
 
   /** Continues the running sum, or starts one that is due. */
-  Progress pollSum(long nowNs) {
+  Progress pollSum(Batch batch, long nowNs) {
     if (!isRunning) {
       if (nowNs - dueNs < 0) {
         return Progress.NONE;
@@ -142,7 +140,7 @@ final class PeriodicSum {
       unreadBooks.set(0, books.length);
     }
     isRunning = false; // After an overflow, the totals are incomplete, so the next sum starts anew.
-    addBooks();
+    addBooks(batch);
     isRunning = !unreadBooks.isEmpty();
     if (isRunning) {
       return Progress.NONE;
@@ -157,7 +155,7 @@ final class PeriodicSum {
     return hasCrossedLimit ? Progress.CROSSED_LIMIT : Progress.COMPLETED;
   }
 
-  private void addBooks() {
+  private void addBooks(Batch batch) {
     stalePartitions.clear();
     int bookCount = 0;
     for (int index = unreadBooks.nextSetBit(0);
@@ -167,14 +165,14 @@ final class PeriodicSum {
         batch.bookIndexes[bookCount++] = index;
       }
       if (bookCount == Batch.MAX_BOOK_COUNT) {
-        addBatch(bookCount);
+        addBatch(batch, bookCount);
         bookCount = 0;
       }
     }
-    addBatch(bookCount);
+    addBatch(batch, bookCount);
   }
 
-  private void addBatch(int bookCount) {
+  private void addBatch(Batch batch, int bookCount) {
     int rowsPerBook = batch.rows.length / Batch.MAX_BOOK_COUNT;
     for (int offset = 0; offset < bookCount; offset++) {
       long book = books[batch.bookIndexes[offset]];

@@ -76,7 +76,8 @@ final class PriceLevels {
     for (int index = 0; index < levelCount; index++) {
       long quantity = getQuantity(index);
       long price = Math.max(getPrice(index), minPrice);
-      long amount = Valuation.computeOrderValue(context, instrument, Math.absExact(quantity), price);
+      long amount =
+          Valuation.computeOrderValue(context, instrument, Math.absExact(quantity), price);
       long sellMask = quantity >> (Long.SIZE - 1); // A branch on the side would be mispredicted.
       buyAmount = Math.addExact(buyAmount, amount & ~sellMask);
       sellAmount = Math.addExact(sellAmount, amount & sellMask);

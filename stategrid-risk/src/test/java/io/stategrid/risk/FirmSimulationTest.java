@@ -96,7 +96,9 @@ class FirmSimulationTest {
     }
   }
 
-  /** Returns a member whose read methods with this prefix show the rows of {@code tables} as absent. */
+  /**
+   * Returns a member whose read methods with this prefix show the rows of {@code tables} as absent.
+   */
   private static Grid hideRows(Grid grid, String methodName, Table<?>... tables) {
     return createProxy((_, method, arguments) -> {
       Object result = method.invoke(grid, arguments);

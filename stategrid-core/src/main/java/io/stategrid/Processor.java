@@ -84,8 +84,9 @@ public final class Processor<A, R> {
 
   /**
    * Returns this processor with calls that allocate nothing: every call receives the same context,
-   * argument, result and row objects. Use it for a frequent processor that is known to keep none of
-   * them, because a collection pauses every partition of the member.
+   * argument, result and row objects. That saves about 100 bytes for each call, but no measurable
+   * CPU time. Use it for a frequent processor that is known to keep none of them, because a
+   * collection pauses every partition of the member.
    *
    * <p>It is off by default, because a kept object then throws only between calls and on other
    * threads. Within a later call, it refers to that call's data. See

@@ -74,7 +74,16 @@ record Setting<T>(
       defineDuration("release_delay", null, "0", "100ms");
   static final Setting<Duration> MAX_STALENESS =
       defineDuration("max_staleness", "1ms", "1us", "60s");
+
+  /**
+   * Keeps the reads of recently changed rows local if the clock bounds are wider than {@code
+   * max_staleness}: 99% instead of 89% at a one-way delay of 3 ms. It is 0 by default, because two
+   * processes may differ by that much more. Set it to the value in the member's warning, which
+   * appears on a network whose round trip exceeds {@code max_staleness}. See
+   * journal/decisions/freshness-proof.md.
+   */
   static final Setting<Duration> MAX_READ_LEAD = defineDuration("max_read_lead", "0", "0", "1s");
+
   static final Setting<Duration> LEASE_DURATION =
       defineDuration("lease_duration", null, "1ms", "1s");
   static final Setting<Duration> TICK_INTERVAL =

@@ -3,6 +3,7 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the hosts that answer, but would delay the others (I21). One rule serves every {@link
  * Symptom}: a host is slow if its value is high, and several times the median of the other hosts. A
- * cluster that is uniformly slow thus has no slow host. See journal/decisions/slow-hosts.md.
+ * cluster that is uniformly slow thus has no slow host. Stalls are a shortage of CPU time, so they
+ * count only while the other hosts have some to spare. See journal/decisions/slow-hosts.md.
  */
 final class HostHealth {
   private static final int HOSTS_PER_SLOW_HOST = 3;
@@ -39,6 +41,7 @@ final class HostHealth {
 
   private final Map<String, History> historiesByHostName = new TreeMap<>();
   private final Map<Long, History> slowHistoriesByMemberId = new HashMap<>();
+  private final Map<String, Long> stallOutlierTimesNs = new HashMap<>();
   private long nowNs;
   private boolean isAwaitingConfirmation;
 
@@ -92,7 +95,12 @@ final class HostHealth {
       history.verdict = history.backoff.isActive(nowNs) ? history.verdict : null;
     }
     for (Symptom symptom : Symptom.values()) {
-      compareHosts(symptom, collectSamples(state, detector, symptom));
+      Map<String, Sample> samples = collectSamples(state, detector, symptom);
+      Map<String, Sample> outliers = findOutliers(symptom, samples);
+      if (symptom == Symptom.STALLS) {
+        restrictStallOutliers(outliers, state, detector);
+      }
+      judgeOutliers(symptom, outliers, Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST));
     }
     slowHistoriesByMemberId.clear();
     for (Member member : state.members()) {
@@ -130,15 +138,50 @@ final class HostHealth {
     return samples;
   }
 
-  private void compareHosts(Symptom symptom, Map<String, Sample> samples) {
-    if (samples.size() < 2 || samples.values().stream().allMatch(Sample.NONE::equals)) {
-      return;
+  private static Map<String, Sample> findOutliers(Symptom symptom, Map<String, Sample> samples) {
+    Map<String, Sample> outliers = new TreeMap<>();
+    if (samples.size() >= 2 && !samples.values().stream().allMatch(Sample.NONE::equals)) {
+      long minValue =
+          Math.max(symptom.slowValue, Symptom.MIN_OUTLIER_RATIO * computeMedian(samples.values()));
+      outliers.putAll(samples);
+      outliers.values().removeIf(sample -> sample.value() < minValue);
     }
-    long minValue =
-        Math.max(symptom.slowValue, Symptom.MIN_OUTLIER_RATIO * computeMedian(samples.values()));
-    Map<String, Sample> outliers = new TreeMap<>(samples);
-    outliers.values().removeIf(sample -> sample.value() < minValue);
-    int maxCount = Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST);
+    return outliers;
+  }
+
+  /**
+   * On saturated cores every host's value is high for long, and each is an outlier now and then. So
+   * the confirmation starts again whenever a host is no outlier, or moving its work would not help.
+   */
+  private void restrictStallOutliers(
+      Map<String, Sample> outliers, ClusterState state, FailureDetector detector) {
+    if (!outliers.isEmpty() && areMostHostsBusy(state, detector, outliers.keySet())) {
+      outliers.clear();
+    }
+    stallOutlierTimesNs.keySet().retainAll(outliers.keySet());
+    outliers.replaceAll((hostName, sample) ->
+        new Sample(sample.value(), stallOutlierTimesNs.computeIfAbsent(hostName, _ -> nowNs)));
+  }
+
+  /** Judges the hosts of the backups, other than {@code outlierNames}, by their load levels. */
+  private static boolean areMostHostsBusy(
+      ClusterState state, FailureDetector detector, Collection<String> outlierNames) {
+    Map<String, Boolean> isBusyByHostName = new HashMap<>();
+    for (Member primary : state.members()) {
+      for (TimedReport timed : detector.getReports(primary.memberId())) {
+        Report report = timed.report();
+        Member backup =
+            report.kind() == ReportKind.LEARNER_READY ? state.findMember(report.subject()) : null;
+        if (backup != null && primary.isRunning() && !outlierNames.contains(backup.hostName())) {
+          isBusyByHostName.merge(
+              backup.hostName(), report.value() != LoadLevel.LIGHT, Boolean::logicalOr);
+        }
+      }
+    }
+    return 2 * Collections.frequency(isBusyByHostName.values(), true) > isBusyByHostName.size();
+  }
+
+  private void judgeOutliers(Symptom symptom, Map<String, Sample> outliers, int maxCount) {
     outliers.forEach((hostName, sample) -> {
       long durationNs = nowNs - sample.harmfulSinceNs();
       if (isSlow(hostName)) {

@@ -3,6 +3,8 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import io.stategrid.internal.cluster.OwnerLayout.Link;
 import io.stategrid.internal.consensus.Voter;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,15 +84,35 @@ final class PlacementTracker {
         shifter.shiftPrimaries(
             state,
             reports,
-            balancedTargets.stream().map(target -> avoidSlowPrimary(target, isHealthy)).toList(),
+            avoidSlowPrimaries(state, isHealthy),
             isHealthy,
             nowNs);
   }
 
-  /** Puts the first replica on a healthy host in front. No data moves for that. */
-  private static List<Long> avoidSlowPrimary(List<Long> target, LongPredicate isHealthy) {
-    return PrimaryShifter.withPrimary(
-        target, target.stream().filter(isHealthy::test).findFirst().orElse(target.getFirst()));
+  /**
+   * Puts a replica on a healthy host in front of each target. No data moves for that. A slow owner's
+   * partitions are divided between its backups, because the load of a single one would double.
+   */
+  private List<List<Long>> avoidSlowPrimaries(ClusterState state, LongPredicate isHealthy) {
+    List<List<Long>> healthyTargets = new ArrayList<>(balancedTargets);
+    Map<Long, Integer> extraCounts = new HashMap<>();
+    for (int partitionId = 0; partitionId < healthyTargets.size(); partitionId++) {
+      List<Long> target = healthyTargets.get(partitionId);
+      if (isHealthy.test(target.getFirst())) {
+        continue;
+      }
+      ReplicaSet newest = state.assignments().get(partitionId).getNewest();
+      long successor =
+          target.stream()
+              .filter(isHealthy::test)
+              .min(
+                  Comparator.comparing((Long id) -> newest == null || newest.primary().nodeId() != id)
+                      .thenComparing(id -> extraCounts.getOrDefault(id, 0)))
+              .orElse(target.getFirst());
+      extraCounts.merge(successor, 1, Integer::sum);
+      healthyTargets.set(partitionId, PrimaryShifter.withPrimary(target, successor));
+    }
+    return healthyTargets;
   }
 
   private void detectCutLinks(ClusterState state, FailureDetector detector, ReportIndex reports) {

@@ -10,10 +10,13 @@ import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -78,6 +81,53 @@ class SlowHostTest {
 
       all.forEach(process -> assertEquals(List.of(), listVerdicts(process)));
       assertEquals(primaryIds, listPrimaryIds(all.getFirst()));
+    }
+  }
+
+  @Test
+  void stallingHostDividesItsPrimariesBetweenItsBackups() {
+    try (CounterCluster grid = startCluster()) {
+      SimulatedProcess slow = grid.getPrimary();
+
+      injectStalls(grid, List.of(slow), 5);
+
+      assertTrue(listVerdicts(slow).getFirst().contains("it stalls"));
+      List<Long> primaryIds = listPrimaryIds(slow);
+      assertEquals(
+          List.of(0, 2, 2, 3, 3),
+          grid.cluster.getProcesses().stream()
+              .map(each -> Collections.frequency(primaryIds, each.getNode().getMemberId()))
+              .sorted()
+              .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void stallsMoveNothingWhileAllHostsAreSaturated(int stallingCount) {
+    try (CounterCluster grid = startCluster()) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      List<Long> primaryIds = listPrimaryIds(all.getFirst());
+      all.forEach(process -> process.setCycleDelayNs(4_000_000));
+
+      injectStalls(grid, all.subList(0, stallingCount), 5);
+
+      all.forEach(process -> assertEquals(List.of(), listVerdicts(process)));
+      assertEquals(primaryIds, listPrimaryIds(all.getFirst()));
+    }
+  }
+
+  /** Pauses each of {@code targets} for 35 ms at random times, five times a second. */
+  private static void injectStalls(
+      CounterCluster grid, List<SimulatedProcess> targets, int durationSeconds) {
+    RandomGenerator random = grid.cluster.splitRandom();
+    for (int index = 0; index < 5 * durationSeconds; index++) {
+      for (SimulatedProcess target : targets) {
+        grid.cluster
+            .getScheduler()
+            .schedule(random.nextLong(150_000_000), () -> target.pause(35_000_000));
+      }
+      grid.cluster.runFor(Duration.ofMillis(200));
     }
   }
 

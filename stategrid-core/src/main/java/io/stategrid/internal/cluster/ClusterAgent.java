@@ -363,6 +363,11 @@ public final class ClusterAgent {
     return view.describeJoinProgress() + (obstacle == null ? "" : "; " + obstacle);
   }
 
+  /** Returns a count that rises as a coordinator, members and active partitions become known. */
+  public int countJoinSteps() {
+    return view.countJoinSteps();
+  }
+
   /** Passes this member's current problems to {@code consumer}. */
   public void collectProblems(Consumer<MemberProblem> consumer) {
     admission.collectProblems(consumer);

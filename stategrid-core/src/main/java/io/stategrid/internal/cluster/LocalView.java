@@ -253,6 +253,18 @@ final class LocalView {
     return "admitted; " + activeCount + " of " + partitions.size() + " partitions are active";
   }
 
+  int countJoinSteps() {
+    int stepCount = (wasAnswered ? 1 : 0) + (coordinatorMemberId == 0 ? 0 : 1);
+    ClusterRecord record = getRecord();
+    if (record != null) {
+      stepCount += record.state().members().size();
+      for (Assignment assignment : record.state().assignments()) {
+        stepCount += assignment.active() == null ? 0 : 1;
+      }
+    }
+    return stepCount;
+  }
+
   void collectCounters(ObjLongConsumer<String> consumer) {
     changeLog.collectCounters(consumer);
   }

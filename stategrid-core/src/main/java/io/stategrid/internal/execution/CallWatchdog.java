@@ -6,6 +6,7 @@ import io.stategrid.GridException;
 import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.logging.MemberLogger;
+import io.stategrid.internal.platform.ThreadUsage;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
@@ -51,9 +52,6 @@ public final class CallWatchdog {
   private static final long INTERRUPT_DURATION_NS = 4_000_000_000L;
   private static final long FAILURE_DURATION_NS = 8_000_000_000L;
 
-  /** The rest of a longer time between two polls is a pause of the process, not of the call. */
-  private static final long MAX_POLL_GAP_NS = 50_000_000;
-
   /** The agent cannot return from its call during a poll, so a large cluster takes several. */
   private static final int MAX_OWNERS_PER_POLL = 16;
 
@@ -63,6 +61,8 @@ public final class CallWatchdog {
   /** What the watchdog does to the agent's thread. */
   public interface AgentControl {
     StackTraceElement[] getStackTrace();
+
+    ThreadUsage readUsage();
 
     void interruptThread();
 
@@ -76,8 +76,8 @@ public final class CallWatchdog {
   private final ProcessorRunner runner;
   private final RunningCall call;
   private final MessageWriter writer;
+  private final CallTimer timer = new CallTimer();
   private long callNumber;
-  private long pollTimeNs;
   private long durationNs;
   private int nextOwnerIndex;
 
@@ -103,14 +103,15 @@ public final class CallWatchdog {
     if (callNumber == RunningCall.NONE) {
       return;
     }
-    long previousDurationNs = durationNs;
-    long nowNs = context.readClockNs();
-    durationNs += Math.min(nowNs - pollTimeNs, MAX_POLL_GAP_NS);
-    pollTimeNs = nowNs;
     if (callNumber != previousCallNumber) {
+      timer.startCall(context.readClockNs());
       durationNs = 0;
       return;
     }
+    long previousDurationNs = durationNs;
+    long measuredNs = timer.getDurationNs();
+    timer.recordPoll(context.readClockNs(), agent);
+    durationNs += timer.getDurationNs() - measuredNs;
     if (!call.tryLock(callNumber)) {
       return;
     }

@@ -7,6 +7,7 @@ import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.logging.LogQueue;
 import io.stategrid.internal.node.CallTracker.Call;
 import io.stategrid.internal.platform.ThreadScheduling;
+import io.stategrid.internal.platform.ThreadUsage;
 import java.lang.ref.Reference;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
   private final AtomicLong cycleCount = new AtomicLong();
   private final AtomicBoolean hasCloseStarted = new AtomicBoolean();
   private volatile @Nullable Thread thread;
+  private volatile int kernelThreadId;
   private volatile boolean isStopRequested;
   private volatile boolean isClosing;
   private volatile boolean hasEnded;
@@ -63,6 +65,11 @@ final class AgentThread implements CallWatchdog.AgentControl {
   @Override
   public StackTraceElement[] getStackTrace() {
     return Objects.requireNonNull(thread).getStackTrace();
+  }
+
+  @Override
+  public ThreadUsage readUsage() {
+    return ThreadUsage.readUsage(kernelThreadId);
   }
 
   @Override
@@ -177,6 +184,7 @@ final class AgentThread implements CallWatchdog.AgentControl {
   private void run(Thread watchdog, LogQueue logQueue) {
     try {
       logQueue.bindCurrentThread();
+      kernelThreadId = ThreadScheduling.getCurrentThreadId();
       ThreadScheduling.requestShortTimeSlice();
       while (!isStopRequested
           && failureLatch.getFailure() == null

@@ -113,18 +113,24 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
     return grid;
   }
 
-  /** Waits until every partition is readable, for at most the join timeout. */
+  /** Waits until every partition is readable, or the join timeout passes without progress. */
   public void awaitReady() {
     ClusterAgent cluster = node.getClusterAgent();
-    long deadlineNs = System.nanoTime() + config.getJoinTimeout().toNanos();
+    JoinProgress progress = new JoinProgress(node);
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    Supplier<Boolean> hasEndedOrProgressed =
+        () -> {
+          hasEnded.set((node.isReady() && !node.isRestoring()) || cluster.getJoinError() != null);
+          return hasEnded.get() || progress.pollProgress();
+        };
     String error;
     try {
-      boolean hasEnded =
-          agent.waitUntil(
-              () -> (node.isReady() && !node.isRestoring()) || cluster.getJoinError() != null,
-              deadlineNs);
+      for (boolean isInTime = true; isInTime && !hasEnded.get(); ) {
+        long deadlineNs = System.nanoTime() + config.getJoinTimeout().toNanos();
+        isInTime = agent.waitUntil(hasEndedOrProgressed, deadlineNs);
+      }
       error =
-          hasEnded
+          hasEnded.get()
               ? cluster.getJoinError()
               : agent.call(
                   this::describeJoinTimeout, System.nanoTime() + Watchdog.BLOCKED_THRESHOLD_NS);

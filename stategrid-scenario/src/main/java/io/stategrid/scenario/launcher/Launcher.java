@@ -219,7 +219,7 @@ final class Launcher {
                 scenario.topology().hostCount()));
     // Links the native call now; its first use would otherwise delay the first pause.
     workers.getRunningWorkers().forEach(worker -> worker.setPaused(false));
-    waitForStage(Stage.JOINED, config.getJoinTimeout().plus(TIMEOUT_SLACK).toNanos());
+    waitForStage(Stage.JOINED, NO_TIMEOUT); // A worker fails once its join makes no progress.
     if (!workers.isEmpty()) {
       printer.printLine("Joined the cluster in " + formatSecondsSince(joinStartNs));
     }

@@ -15,8 +15,14 @@ final class WorkerJvmOptions {
   private static final long MIN_BASE_HEAP_MIB = 32;
   private static final long MAX_BASE_HEAP_MIB = 128;
 
-  /** The heap can grow by this much beyond its initial size. */
-  private static final long HEAP_RESERVE_MIB = 896;
+  /**
+   * A heap can grow by its share of this beyond its initial size. A collector whose threads wait
+   * for a core uses all of that, however little is live.
+   */
+  private static final long MACHINE_RESERVE_MIB = 24_576;
+
+  private static final long MIN_RESERVE_MIB = 96;
+  private static final long MAX_RESERVE_MIB = 896;
 
   /** The heap has space for the objects that a phase allocates in this time. */
   private static final long GARBAGE_SECONDS = 3;
@@ -61,8 +67,10 @@ final class WorkerJvmOptions {
         initialMib += baseMib;
       }
     }
+    long reserveMib =
+        Math.clamp(MACHINE_RESERVE_MIB / machineProcessCount, MIN_RESERVE_MIB, MAX_RESERVE_MIB);
     Collections.addAll(
-        options, "-Xms" + initialMib + "m", "-Xmx" + (initialMib + HEAP_RESERVE_MIB) + "m");
+        options, "-Xms" + initialMib + "m", "-Xmx" + (initialMib + reserveMib) + "m");
     options.addAll(run.jvmOptions());
     return options;
   }

@@ -278,6 +278,23 @@ class LongCallTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.05, APPLIED", "0.5, REJECTED"})
+  void cancelsComputingCallUnlessItsThreadIsStarved(double coreShare, Outcome expectedOutcome) {
+    SimulatedProcess primary = grid.getPrimary();
+    grid.executionHook =
+        () -> {
+          grid.executionHook = () -> {};
+          primary.computeInProcessorCall(1_500_000_000L, coreShare);
+        };
+
+    var increment = grid.submitIncrements(grid.getNonReplicas().getFirst(), 1).getFirst();
+
+    assertEquals(expectedOutcome, cluster.awaitResult(increment).outcome());
+    cluster.awaitHealth();
+    grid.assertEveryCopyHolds(expectedOutcome == Outcome.APPLIED ? 1 : 0);
+  }
+
   private static void assertCancelled(UpdateResult<Block> result) {
     assertEquals(Outcome.REJECTED, result.outcome(), result.error());
     assertEquals(

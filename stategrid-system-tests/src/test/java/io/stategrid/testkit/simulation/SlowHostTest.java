@@ -89,7 +89,7 @@ class SlowHostTest {
     try (CounterCluster grid = startCluster()) {
       SimulatedProcess slow = grid.getPrimary();
 
-      injectStalls(grid, List.of(slow), 5);
+      injectStalls(grid, List.of(slow));
 
       assertTrue(listVerdicts(slow).getFirst().contains("it stalls"));
       List<Long> primaryIds = listPrimaryIds(slow);
@@ -110,22 +110,22 @@ class SlowHostTest {
       List<Long> primaryIds = listPrimaryIds(all.getFirst());
       all.forEach(process -> process.setCycleDelayNs(4_000_000));
 
-      injectStalls(grid, all.subList(0, stallingCount), 5);
+      injectStalls(grid, all.subList(0, stallingCount));
 
       all.forEach(process -> assertEquals(List.of(), listVerdicts(process)));
       assertEquals(primaryIds, listPrimaryIds(all.getFirst()));
     }
   }
 
-  /** Pauses each of {@code targets} for 35 ms at random times, five times a second. */
+  /** Pauses each of {@code targets} for 40 ms at random times, five times a second for 7 s. */
   private static void injectStalls(
-      CounterCluster grid, List<SimulatedProcess> targets, int durationSeconds) {
+      CounterCluster grid, List<SimulatedProcess> targets) {
     RandomGenerator random = grid.cluster.splitRandom();
-    for (int index = 0; index < 5 * durationSeconds; index++) {
+    for (int index = 0; index < 35; index++) {
       for (SimulatedProcess target : targets) {
         grid.cluster
             .getScheduler()
-            .schedule(random.nextLong(150_000_000), () -> target.pause(35_000_000));
+            .schedule(random.nextLong(150_000_000), () -> target.pause(40_000_000));
       }
       grid.cluster.runFor(Duration.ofMillis(200));
     }

@@ -2,6 +2,7 @@ package io.stategrid.testkit.simulation;
 
 import io.stategrid.GridException;
 import io.stategrid.internal.execution.CallWatchdog;
+import io.stategrid.internal.platform.ThreadUsage;
 
 /**
  * A processor call that keeps its agent. The production watchdog polls it, unless the process is
@@ -12,10 +13,13 @@ final class BlockedCall implements CallWatchdog.AgentControl {
   private final SimulatedProcess process;
   private final Incarnation incarnation;
   private final SimulatedThread agent;
+  private final double coreShare;
   private boolean isInterrupted;
   private boolean hasEnded;
 
-  BlockedCall(Scheduler scheduler, SimulatedProcess process, Incarnation incarnation) {
+  /** The call gets {@code coreShare} of a core, or sleeps if that is 0. */
+  BlockedCall(Scheduler scheduler, SimulatedProcess process, Incarnation incarnation, double coreShare) {
+    this.coreShare = coreShare;
     this.scheduler = scheduler;
     this.process = process;
     this.incarnation = incarnation;
@@ -38,6 +42,13 @@ final class BlockedCall implements CallWatchdog.AgentControl {
   @Override
   public StackTraceElement[] getStackTrace() {
     return new StackTraceElement[0];
+  }
+
+  @Override
+  public ThreadUsage readUsage() {
+    return coreShare == 0
+        ? ThreadUsage.BLOCKED
+        : new ThreadUsage(true, (long) (coreShare * scheduler.getNowNs()));
   }
 
   @Override

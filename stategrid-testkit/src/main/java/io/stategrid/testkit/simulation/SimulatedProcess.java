@@ -154,7 +154,12 @@ public final class SimulatedProcess {
    * watchdog interrupts it. The watchdog and the rest of the cluster run meanwhile.
    */
   public void blockProcessorCall(long durationNs, boolean isInterruptible) {
-    new BlockedCall(scheduler, this, getIncarnation()).awaitEnd(durationNs, isInterruptible);
+    new BlockedCall(scheduler, this, getIncarnation(), 0).awaitEnd(durationNs, isInterruptible);
+  }
+
+  /** Like {@link #blockProcessorCall}, for a call that computes with {@code coreShare} of a core. */
+  public void computeInProcessorCall(long durationNs, double coreShare) {
+    new BlockedCall(scheduler, this, getIncarnation(), coreShare).awaitEnd(durationNs, false);
   }
 
   /** Returns whether the agent is inside its duty cycle, and no other thread runs on top of it. */

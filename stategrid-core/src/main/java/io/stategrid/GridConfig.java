@@ -232,7 +232,7 @@ public final class GridConfig {
     return getValue(Setting.READ_TIMEOUT);
   }
 
-  /** Returns how long a join waits for every partition to be readable (default 120 s). */
+  /** Returns how long a join waits without progress (default 120 s). */
   public Duration getJoinTimeout() {
     return getValue(Setting.JOIN_TIMEOUT);
   }

@@ -82,16 +82,13 @@ final class PlacementTracker {
         nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());
     targets =
         shifter.shiftPrimaries(
-            state,
-            reports,
-            avoidSlowPrimaries(state, isHealthy),
-            isHealthy,
-            nowNs);
+            state, reports, avoidSlowPrimaries(state, isHealthy), isHealthy, nowNs);
   }
 
   /**
-   * Puts a replica on a healthy host in front of each target. No data moves for that. A slow owner's
-   * partitions are divided between its backups, because the load of a single one would double.
+   * Puts a replica on a healthy host in front of each target. No data moves for that. A slow
+   * owner's partitions are divided between its backups, because the load of a single one would
+   * double.
    */
   private List<List<Long>> avoidSlowPrimaries(ClusterState state, LongPredicate isHealthy) {
     List<List<Long>> healthyTargets = new ArrayList<>(balancedTargets);
@@ -106,7 +103,8 @@ final class PlacementTracker {
           target.stream()
               .filter(isHealthy::test)
               .min(
-                  Comparator.comparing((Long id) -> newest == null || newest.primary().nodeId() != id)
+                  Comparator.comparing(
+                          (Long id) -> newest == null || newest.primary().nodeId() != id)
                       .thenComparing(id -> extraCounts.getOrDefault(id, 0)))
               .orElse(target.getFirst());
       extraCounts.merge(successor, 1, Integer::sum);

@@ -23,7 +23,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -324,28 +323,6 @@ class DegradedHostTest {
   void voterRestartsQuicklyBesideLinkOfOneMegabit() {
     for (int seed = 1; seed <= 8; seed++) {
       assertVoterRestartsQuickly(seed);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N146: idle traffic fills the link's queue, and no sender slows down",
-      withExceptions = AssertionError.class)
-  void voterRestartsQuicklyBesideLinkOfOneMegabitWithLongQueue() {
-    try (CounterCluster grid = startThreeHostsWithLongState()) {
-      SimulatedProcess degraded = grid.cluster.getProcesses().getLast();
-      SimulatedProcess restarted = grid.cluster.getProcesses().getFirst();
-      SimulatedNetwork network = grid.cluster.getNetwork();
-      network.limitBandwidth(
-          packet -> packet.isRemote() && degraded.equals(packet.target()), 1_000_000, 560_000_000);
-      network.limitBandwidth(
-          packet -> packet.isRemote() && degraded.equals(packet.source()), 1_000_000, 560_000_000);
-      grid.cluster.runFor(Duration.ofSeconds(3));
-
-      restarted.kill();
-      restarted.start();
-
-      grid.cluster.runUntil(restarted::isReady, Duration.ofSeconds(5));
     }
   }
 

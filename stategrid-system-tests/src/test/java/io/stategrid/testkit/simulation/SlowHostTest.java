@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** A slow host harms only its own processes (I21). Five hosts; durations are in simulated time. */
@@ -118,8 +118,7 @@ class SlowHostTest {
   }
 
   /** Pauses each of {@code targets} for 40 ms at random times, five times a second for 7 s. */
-  private static void injectStalls(
-      CounterCluster grid, List<SimulatedProcess> targets) {
+  private static void injectStalls(CounterCluster grid, List<SimulatedProcess> targets) {
     RandomGenerator random = grid.cluster.splitRandom();
     for (int index = 0; index < 35; index++) {
       for (SimulatedProcess target : targets) {

@@ -18,7 +18,8 @@ final class BlockedCall implements CallWatchdog.AgentControl {
   private boolean hasEnded;
 
   /** The call gets {@code coreShare} of a core, or sleeps if that is 0. */
-  BlockedCall(Scheduler scheduler, SimulatedProcess process, Incarnation incarnation, double coreShare) {
+  BlockedCall(
+      Scheduler scheduler, SimulatedProcess process, Incarnation incarnation, double coreShare) {
     this.coreShare = coreShare;
     this.scheduler = scheduler;
     this.process = process;

@@ -157,7 +157,9 @@ public final class SimulatedProcess {
     new BlockedCall(scheduler, this, getIncarnation(), 0).awaitEnd(durationNs, isInterruptible);
   }
 
-  /** Like {@link #blockProcessorCall}, for a call that computes with {@code coreShare} of a core. */
+  /**
+   * Like {@link #blockProcessorCall}, for a call that computes with {@code coreShare} of a core.
+   */
   public void computeInProcessorCall(long durationNs, double coreShare) {
     new BlockedCall(scheduler, this, getIncarnation(), coreShare).awaitEnd(durationNs, false);
   }

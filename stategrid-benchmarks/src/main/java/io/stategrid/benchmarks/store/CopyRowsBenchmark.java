@@ -118,7 +118,7 @@ public class CopyRowsBenchmark {
     int firstSample = encodeBatch(caller);
     memory.getWriteBatch().begin();
     applyBatch(caller, firstSample);
-    memory.getWriteBatch().end();
+    memory.getWriteBatch().close();
   }
 
   /** The benchmark's own share of the two apply figures. */

@@ -200,7 +200,7 @@ public final class PacedCopyBenchmark {
         offset =
             partitions[getPartitionId(book)].apply(book, frame, offset, version, releaseTimeNs);
       }
-      memory.getWriteBatch().end();
+      memory.getWriteBatch().close();
       for (int id = primary; id < PARTITION_COUNT; id += PRIMARY_COUNT) {
         closedTimestampsNs.setRelease(id, releaseTimeNs);
       }

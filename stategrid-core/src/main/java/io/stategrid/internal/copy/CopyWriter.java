@@ -104,15 +104,12 @@ public final class CopyWriter {
       return;
     }
     int sectionCount = frame.getSectionCount();
-    writeBatch.begin();
-    try {
+    try (WriteBatch _ = writeBatch.begin()) {
       for (int i = 0; i < sectionCount; i++) {
         Frame.Section section = frame.getSection(i);
         section.isApplied =
             copies[section.partitionId].applySection(memberId, section.epoch, section.range);
       }
-    } finally {
-      writeBatch.end();
     }
     for (int i = 0; i < sectionCount; i++) {
       Frame.Section section = frame.getSection(i);

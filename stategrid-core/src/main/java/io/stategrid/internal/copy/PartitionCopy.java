@@ -8,6 +8,7 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyRows;
 import io.stategrid.internal.store.RowRecord;
+import io.stategrid.internal.store.WriteBatch;
 import io.stategrid.internal.transfer.FetchScheduler;
 import io.stategrid.internal.transfer.LogFollower;
 import io.stategrid.internal.transfer.LogSink;
@@ -169,8 +170,7 @@ public final class PartitionCopy implements LogSink {
     publisher.publishWrittenIndex(Math.max(importEndIndex, changes.getLastIndex()));
     DirectBuffer buffer = changes.getBuffer();
     int limit = changes.getOffset() + changes.getLength();
-    memory.getWriteBatch().begin();
-    try {
+    try (WriteBatch _ = memory.getWriteBatch().begin()) {
       for (int batch = changes.getOffset();
           batch < limit;
           batch += ChangeBatch.getLength(buffer, batch)) {
@@ -180,8 +180,6 @@ public final class PartitionCopy implements LogSink {
         }
         applyBatch(buffer, batch);
       }
-    } finally {
-      memory.getWriteBatch().end();
     }
   }
 

@@ -92,15 +92,13 @@ public final class SnapshotChunk {
       batch.expectRows(getTableId(buffer, rowsOffset), buffer.getInt(offset + HEADER_LENGTH));
     }
 
-    batch.begin();
-    try {
+    try (WriteBatch _ = batch.begin()) {
       for (int item = rowsOffset; item < offset + length; ) {
         int record = item + RowCursor.ITEM_HEADER_LENGTH;
         item =
             loader.loadRow(buffer.getLong(item), buffer, record, buffer.getLong(item + Long.BYTES));
       }
     } finally {
-      batch.end();
       batch.expectRows(0, 0);
     }
   }

@@ -151,11 +151,8 @@ public final class ReplicaState implements StoredReplica {
       }
       recoveredLog.append(buffer, offset, length);
     }
-    batch.begin();
-    try {
+    try (WriteBatch _ = batch.begin()) {
       addEntries(buffer, offset, length, null);
-    } finally {
-      batch.end();
     }
     if (recoverySweeper != null) {
       recoverySweeper.accept(this);

@@ -5,14 +5,14 @@ import org.agrona.DirectBuffer;
 
 /**
  * Defers the row writes of one pool, of any of its partitions, so that their cache misses overlap.
- * A write between {@link #begin} and {@link #end} takes effect at the latest in the outermost
- * {@code end}, and its buffer must not change until then. Any other write takes effect at once.
+ * A write between {@link #begin} and {@link #close} takes effect at the latest in the outermost
+ * {@code close}, and its buffer must not change until then. Any other write takes effect at once.
  * Only the pool's writer thread may use it.
  *
  * <p>The writes of one row keep their order. A write replaces a deferred one with the same long key
  * and release time, which no read time could select.
  */
-public final class WriteBatch {
+public final class WriteBatch implements AutoCloseable {
   /** An index must fit a byte. */
   private static final int CAPACITY = 128;
 
@@ -33,9 +33,10 @@ public final class WriteBatch {
     Arrays.setAll(writes, _ -> new RowWrite(pool.getTableRegistry()));
   }
 
-  /** Starts to defer writes. Calls may be nested. */
-  public void begin() {
+  /** Starts to defer writes, and returns this batch. Calls may be nested. */
+  public WriteBatch begin() {
     depth++;
+    return this;
   }
 
   /** Announces that the next writes fill a table up to about {@code rowCount} rows. 0 ends that. */
@@ -44,8 +45,12 @@ public final class WriteBatch {
     writer.getRebuilder().expectRows(tableId, rowCount - rowCount / 10);
   }
 
-  /** Matches a {@link #begin}. */
-  public void end() {
+  /**
+   * Matches a {@link #begin}. It throws after a failed write, so a {@code finally} block would
+   * replace that write's exception; try-with-resources does not.
+   */
+  @Override
+  public void close() {
     if (--depth == 0) {
       flush();
     }

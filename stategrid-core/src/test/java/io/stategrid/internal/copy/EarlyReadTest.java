@@ -58,7 +58,7 @@ class EarlyReadTest {
       memory.getWriteBatch().begin();
       // The lower bound is 4 ms behind, so the row may be 6 ms from its release.
       rows.apply(0, record, 0, 1, nowNs + 2 * MILLISECOND_NS);
-      memory.getWriteBatch().end();
+      memory.getWriteBatch().close();
       LocalReader reader = new LocalReader(config, () -> nowNs, () -> {});
       reader.switchCopy(new MappedCopy(memory.getReader(), layout));
       PartitionPublisher publisher = new PartitionPublisher(memory, layout, 0);

@@ -109,7 +109,7 @@ class CopyRowsTest {
         writeRow(
             key, nowNs, random.nextInt(100) < deletePercent ? DELETE : shape.getLength(random));
       }
-      pool.getWriteBatch().end();
+      pool.getWriteBatch().close();
       for (int number = 0; number < keyCount; number++) {
         assertTrue(checkRead(RowKey.ofAnyKind(number), nowNs));
         checkRead(RowKey.ofAnyKind(number), nowNs - 1);
@@ -123,7 +123,7 @@ class CopyRowsTest {
     pool.getWriteBatch().begin();
     writeRow(KEY, 10, 48);
     rows.close();
-    pool.getWriteBatch().end();
+    pool.getWriteBatch().close();
     assertEquals(emptyByteCount, pool.getAllocatedByteCount());
   }
 

@@ -77,7 +77,7 @@ final class OverlayTest {
     writeRow(1, 10, 48);
     writeRow(1, 20, 48);
     memory.promoteReleased(20);
-    memory.getWriteBatch().end();
+    memory.getWriteBatch().close();
     assertEquals(3, readVersion(1, 20));
   }
 

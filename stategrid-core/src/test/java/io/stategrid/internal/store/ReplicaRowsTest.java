@@ -90,7 +90,7 @@ class ReplicaRowsTest {
           assertMatchesModel(RowKey.ofAnyKind(random.nextInt(keyCount)));
         }
       }
-      pool.getWriteBatch().end();
+      pool.getWriteBatch().close();
       expireRows(RowKey.ofAnyKind(phase).tableId(), random.nextLong(lastVersion));
       IntStream.range(0, keyCount).mapToObj(RowKey::ofAnyKind).forEach(this::assertMatchesModel);
       assertEquals(model.size(), rows.getRowCount());

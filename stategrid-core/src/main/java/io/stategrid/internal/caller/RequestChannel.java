@@ -108,7 +108,7 @@ final class RequestChannel {
     return timeoutStreak.isLasting(context.getNowNs(), hasUnresolvedUpdates());
   }
 
-  boolean hasUnsentUpdates() {
+  private boolean hasUnsentUpdates() {
     return unsentSequence < nextSequence;
   }
 
@@ -121,13 +121,18 @@ final class RequestChannel {
     long nowNs = context.getNowNs();
     long waitNs =
         unsentSequence < untimedSequence
-            ? nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs
+            ? Math.max(1, nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs)
             : 0;
     boolean hasBacklog = overloadDetector.recordWait(waitNs, nowNs);
     if (hasBacklog != isOverloaded) {
       isOverloaded = hasBacklog;
     }
     return hasBacklog;
+  }
+
+  /** Returns whether updates are unsent, or were at the last {@link #checkOverload}. */
+  boolean isOverloadCheckDue() {
+    return hasUnsentUpdates() || overloadDetector.hasBacklog();
   }
 
   /** Returns the last result of {@link #checkOverload}. Any thread may call this. */
@@ -234,7 +239,7 @@ final class RequestChannel {
       remainingBytes -= context.getWriter().getPosition();
     }
     if (hasUnsentUpdates()) {
-      overloadDetector.shareOverload(window.overloadDetector);
+      overloadDetector.shareBacklog(window.overloadDetector, context.getNowNs());
     }
     return remainingBytes;
   }
@@ -430,10 +435,9 @@ final class RequestChannel {
         sendSequence < end;
         sendSequence++) {
       PendingUpdate update = getUpdate(sendSequence);
-      // Each partition may always send its oldest request, so a hot one starves no other.
       if (!update.isSendDue
           || REQUEST_HEADER_LENGTH + update.getPayloadLength() > writer.getRemainingLength()
-          || !window.tryAcquire(update, sendSequence == awaitedSequence, context.getRunTimeNs())) {
+          || !window.tryAcquire(update, sendSequence - awaitedSequence, context.getRunTimeNs())) {
         break;
       }
       update.writeRequest(writer);

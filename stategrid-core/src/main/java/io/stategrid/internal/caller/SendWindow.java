@@ -18,6 +18,9 @@ final class SendWindow {
   /** A request also costs its primary a log entry to replicate and broadcast. */
   private static final int REQUEST_OVERHEAD_BYTES = 96;
 
+  /** One partition may use the limit. This fraction of it is added for the primary's others. */
+  private static final int RESERVE_DIVISOR = 8;
+
   private static final long MAX_LATENCY_NS = 100_000_000;
 
   /** Otherwise callers that were busy at different times could all send a large burst together. */
@@ -66,16 +69,24 @@ final class SendWindow {
     smoothedLatencyNs += (Math.min(latencyNs, MAX_LATENCY_NS) - smoothedLatencyNs) / 16;
   }
 
-  /** Charges {@code update} to this window unless it is full. Returns whether it may be sent. */
-  boolean tryAcquire(PendingUpdate update, boolean isForced, long runTimeNs) {
+  /**
+   * Charges {@code update} to this window unless it is full, and returns whether it may be sent.
+   * The more requests of its partition precede it without a result, the earlier the window counts
+   * as full, so a hot partition leaves room for the others. The oldest request is always admitted.
+   */
+  boolean tryAcquire(PendingUpdate update, long precedingCount, long runTimeNs) {
     if (update.window != this) {
-      if (usedBytes >= getLimitBytes(runTimeNs) && !isForced) {
+      int chargeBytes = computeCharge(update);
+      long partitionBytes = Math.min(precedingCount * chargeBytes, usedBytes);
+      int currentLimitBytes = getLimitBytes(runTimeNs);
+      if (precedingCount > 0
+          && usedBytes >= currentLimitBytes + (currentLimitBytes - partitionBytes) / RESERVE_DIVISOR) {
         return false;
       }
       release(update);
       update.window = this;
       update.sendRunTimeNs = runTimeNs;
-      update.chargedBytes = computeCharge(update);
+      update.chargedBytes = chargeBytes;
       usedBytes += update.chargedBytes;
     }
     return true;

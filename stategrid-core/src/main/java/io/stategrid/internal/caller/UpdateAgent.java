@@ -302,11 +302,10 @@ public final class UpdateAgent {
     }
     pendingCount -= channel.getPendingCount();
     long dueNs = Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
-    // The detector must know when the backlog began. A partition without a primary keeps it.
-    if ((channel.hasUnsentUpdates() || channel.isOverloaded())
-        && channel.checkOverload()
-        && canSend) {
+    // A partition without a primary keeps its backlog.
+    if (channel.isOverloadCheckDue() && channel.checkOverload() && canSend) {
       channel.refuseUnsentLowPriorityUpdates();
+      channel.checkOverload(); // An empty channel is not visited again.
     }
     pendingCount += channel.getPendingCount();
     return dueNs;
@@ -368,7 +367,7 @@ public final class UpdateAgent {
 
     RequestChannel channel =
         activateChannel(Partitioner.getPartitionId(update.getRoutingKey(), channels.length));
-    if (update.isLowPriority() && channel.checkOverload()) {
+    if (update.isLowPriority() && channel.isOverloaded()) {
       channel.refuseUpdate(update);
       return;
     }

@@ -5,28 +5,24 @@ import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Holds requests and forwarded reads until the duty cycle serves them, for a limited time. Under
  * overload a primary thus keeps replicating, renewing leases and sending heartbeats at its usual
  * pace, so overload slows its callers but makes no copy stale and starts no failover.
  *
- * <p>Messages are served in groups whose rows are loaded together first, so that the cache misses
- * of many requests overlap.
+ * <p>Each partition has a queue, and they are served round-robin, so a hot one delays its neighbours
+ * by one group. The rows of a group are loaded together first, so that the cache misses of many
+ * requests overlap. Under a backlog a group has few partitions, and so becomes few, long appends.
  *
- * <p>A partition that awaits a lease has its messages deferred, and then served before all others.
- * A dropped request would cost its caller a timeout and two more passes through this queue.
+ * <p>A partition that awaits a lease is skipped. A dropped request would cost its caller a timeout
+ * and two more passes through this queue.
  */
 final class AdmissionQueue {
   /** Over twice the send windows of all callers. A message that does not fit is retried. */
   private static final int MAX_CAPACITY = 16 << 20;
-
-  private static final int MEMBER_ID_OFFSET = Integer.BYTES;
-  private static final int HEADER_LENGTH = MEMBER_ID_OFFSET + Long.BYTES;
 
   // Commits, acknowledgements and the next tick wait for one slice, plus one message. Shorter
   // slices have smaller batches; see journal/decisions/owner-cycle.md.
@@ -41,6 +37,9 @@ final class AdmissionQueue {
 
   /** About a hundred requests, whose rows stay in the cache until they run. */
   private static final int GROUP_BYTES = 4096;
+
+  /** The service rate is measured over up to this time, so that one stall hardly changes it. */
+  private static final long RATE_INTERVAL_NS = 400_000_000;
 
   /** Handles a message that is positioned after its partition id. */
   interface Handler {
@@ -61,25 +60,24 @@ final class AdmissionQueue {
   private final Handler server;
   private final LeaseCheck leaseCheck;
   private final MessageReader queuedReader;
+  private final MessageQueue[] queues;
 
-  /**
-   * Each message follows its length i32 and its sender's member id i64. Unlike a ring, the queue
-   * returns to the same cache lines whenever it is empty.
-   */
-  private final ExpandableArrayBuffer messages = new ExpandableArrayBuffer();
+  // The partitions that have messages: those that can serve them, and those that await a lease.
+  private final BitSet readyIds = new BitSet();
+  private final BitSet deferredIds = new BitSet();
 
-  /** The deferred messages in the same format, by partition id. */
-  private final Int2ObjectHashMap<ByteArrayOutputStream> deferredMessages =
-      new Int2ObjectHashMap<>();
+  // The partitions of the current group, and the bytes that each has left in it.
+  private final int[] groupIds;
+  private final int[] groupLengths;
 
+  private int groupSize;
+  private int groupIndex;
+  private int nextPartitionId;
+  private int queuedLength;
   private int deferredLength;
-  private int headOffset;
-  private int prefetchedOffset;
-  private int tailOffset;
   private long serviceEndNs;
-  private long drainTimeNs;
-  private long unmeasuredNs;
-  private int lastPartitionId;
+  private long measuredNs;
+  private long measuredLength;
 
   /** The end of the last slice, or Long.MAX_VALUE if that has left no message. */
   private long backlogStartNs = Long.MAX_VALUE;
@@ -102,7 +100,12 @@ final class AdmissionQueue {
     this.prefetcher = prefetcher;
     this.prefetchFinisher = prefetchFinisher;
     this.server = server;
-    this.queuedReader = new MessageReader(context.getConfig().getPartitionCount());
+    int partitionCount = context.getConfig().getPartitionCount();
+    queuedReader = new MessageReader(partitionCount);
+    queues = new MessageQueue[partitionCount];
+    Arrays.setAll(queues, _ -> new MessageQueue(MAX_CAPACITY / partitionCount));
+    groupIds = new int[partitionCount];
+    groupLengths = new int[partitionCount];
   }
 
   /** Returns for how long a duty cycle at least serves messages, and at most one message. */
@@ -111,34 +114,34 @@ final class AdmissionQueue {
   }
 
   /** Adds the whole message of {@code reader}. */
-  void add(long memberId, MessageReader reader) {
-    int length = reader.getBuffer().capacity();
-    if (headOffset > 0 && headOffset >= tailOffset - headOffset) {
-      removeServedMessages();
-    }
-    if (deferredLength + tailOffset + HEADER_LENGTH + length > MAX_CAPACITY) {
+  void add(long memberId, int partitionId, MessageReader reader) {
+    int length = MessageQueue.HEADER_LENGTH + reader.getBuffer().capacity();
+    if (queuedLength + length > MAX_CAPACITY) {
       context.increment(Counter.REQUESTS_DROPPED);
       return;
     }
-    messages.putInt(tailOffset, length);
-    messages.putLong(tailOffset + MEMBER_ID_OFFSET, memberId);
-    messages.putBytes(tailOffset + HEADER_LENGTH, reader.getBuffer(), 0, length);
-    tailOffset += HEADER_LENGTH + length;
+    queues[partitionId].addMessage(memberId, reader.getBuffer());
+    queuedLength += length;
+    if (deferredIds.get(partitionId)) {
+      deferredLength += length;
+    } else {
+      readyIds.set(partitionId);
+    }
   }
 
-  /** Returns how long the waiting messages will take at the rate of the last served ones. */
+  /** Returns how long the messages that can be served will take at the recent rate. */
   long getDrainTimeNs() {
-    return drainTimeNs;
+    return measuredLength == 0 ? 0 : measuredNs * (queuedLength - deferredLength) / measuredLength;
   }
 
   boolean hasBacklog() {
-    return headOffset < tailOffset;
+    return queuedLength > deferredLength;
   }
 
   /** Serves waiting messages for one slice. With a backlog, the next cycle must follow at once. */
   void doWork(boolean isTick) {
     if (deferredLength > 0) {
-      resumeDeferredMessages();
+      resumeDeferredPartitions();
     }
     if (hasBacklog()) {
       long nowNs = runner.readClockNs();
@@ -168,115 +171,110 @@ final class AdmissionQueue {
 
   private void serveMessages(long periodStartNs, long endNs) {
     long nowNs = runner.getLastClockReadNs();
-    int startOffset = headOffset;
+    int startLength = queuedLength;
     do {
-      if (headOffset == prefetchedOffset) {
+      if (groupIndex == groupSize) {
         prefetchGroup();
       }
-      serveOldestMessage(nowNs);
+      int partitionId = groupIds[groupIndex];
+      if (leaseCheck.isAwaitingLease(partitionId, nowNs)) {
+        deferPartition(partitionId);
+      } else {
+        serveOldestMessage(partitionId);
+      }
       long startNs = nowNs;
       nowNs =
           runner.getLastClockReadNs() > startNs
               ? runner.getLastClockReadNs()
               : runner.readClockNs();
-      saturation.recordService(lastPartitionId, nowNs - startNs);
+      saturation.recordService(partitionId, nowNs - startNs);
     } while (hasBacklog() && nowNs < endNs);
     backlogStartNs = hasBacklog() ? nowNs : Long.MAX_VALUE;
-    estimateDrainTime(nowNs - periodStartNs, headOffset - startOffset);
+    measureRate(nowNs - periodStartNs, startLength - queuedLength);
   }
 
-  /** A message can take several duty cycles, which all count towards the one that ends it. */
-  private void estimateDrainTime(long elapsedNs, int servedLength) {
-    unmeasuredNs += elapsedNs;
-    if (servedLength > 0) {
-      drainTimeNs = unmeasuredNs * (tailOffset - headOffset) / servedLength;
-      unmeasuredNs = 0;
+  private void measureRate(long elapsedNs, int servedLength) {
+    measuredNs += Math.min(elapsedNs, RATE_INTERVAL_NS);
+    measuredLength += servedLength;
+    if (measuredNs > RATE_INTERVAL_NS) {
+      measuredNs /= 2;
+      measuredLength = Math.ceilDiv(measuredLength, 2);
     }
   }
 
-  private void removeServedMessages() {
-    byte[] bytes = messages.byteArray();
-    System.arraycopy(bytes, headOffset, bytes, 0, tailOffset - headOffset);
-    prefetchedOffset -= headOffset;
-    tailOffset -= headOffset;
-    headOffset = 0;
-  }
-
+  /** Selects the next group, starting after the last partition of the previous one. */
   private void prefetchGroup() {
-    while (prefetchedOffset < Math.min(tailOffset, headOffset + GROUP_BYTES)) {
-      int offset = prefetchedOffset;
-      prefetchedOffset = getEndOffset(offset);
-      try {
-        MessageReader reader = wrapMessage(offset);
-        byte type = reader.getByte();
-        prefetcher.handleMessage(type, getMemberId(offset), reader.getPartitionId(), reader);
-      } catch (MalformedMessageException _) {
-        break; // It is reported when it is served.
+    groupIndex = 0;
+    groupSize = 0;
+    for (int remainingLength = GROUP_BYTES; remainingLength > 0; ) {
+      int partitionId = readyIds.nextSetBit(nextPartitionId);
+      partitionId = partitionId >= 0 ? partitionId : readyIds.nextSetBit(0);
+      if (groupSize > 0 && partitionId == groupIds[0]) {
+        break;
       }
+      int length = prefetchMessages(partitionId);
+      groupIds[groupSize] = partitionId;
+      groupLengths[groupSize++] = length;
+      remainingLength -= length;
+      nextPartitionId = partitionId + 1;
     }
     prefetchFinisher.run();
   }
 
-  private void serveOldestMessage(long nowNs) {
+  /** Adds a partition's oldest messages to the group, and returns their length. */
+  private int prefetchMessages(int partitionId) {
+    MessageQueue queue = queues[partitionId];
+    int offset = 0;
+    for (; offset < Math.min(queue.getLength(), GROUP_BYTES); offset += queue.getMessageLength(offset)) {
+      try {
+        passMessage(queue, offset, prefetcher);
+      } catch (MalformedMessageException _) {
+        // It is reported when it is served.
+      }
+    }
+    return offset;
+  }
+
+  private void serveOldestMessage(int partitionId) {
+    MessageQueue queue = queues[partitionId];
     try {
-      MessageReader reader = wrapMessage(headOffset);
-      byte type = reader.getByte();
-      lastPartitionId = reader.getPartitionId();
-      if (leaseCheck.isAwaitingLease(lastPartitionId, nowNs)) {
-        deferOldestMessage();
-      } else if (!server.handleMessage(type, getMemberId(headOffset), lastPartitionId, reader)) {
+      if (!passMessage(queue, 0, server)) {
         return;
       }
     } catch (MalformedMessageException exception) {
-      context.reportMalformedMessage(getMemberId(headOffset), exception);
+      context.reportMalformedMessage(queue.getMemberId(0), exception);
     }
-    headOffset = getEndOffset(headOffset);
-  }
-
-  private int getEndOffset(int offset) {
-    return offset + HEADER_LENGTH + messages.getInt(offset);
-  }
-
-  private void deferOldestMessage() {
-    ByteArrayOutputStream deferred = deferredMessages.get(lastPartitionId);
-    if (deferred == null) {
-      deferred = new ByteArrayOutputStream();
-      deferredMessages.put(lastPartitionId, deferred);
-    }
-    int length = getEndOffset(headOffset) - headOffset;
-    deferred.write(messages.byteArray(), headOffset, length);
-    deferredLength += length;
-  }
-
-  private void resumeDeferredMessages() {
-    for (var entries = deferredMessages.entrySet().iterator(); entries.hasNext(); ) {
-      Map.Entry<Integer, ByteArrayOutputStream> entry = entries.next();
-      if (!leaseCheck.isAwaitingLease(entry.getKey(), context.getNowNs())) {
-        deferredLength -= entry.getValue().size();
-        insertAtHead(entry.getValue().toByteArray());
-        entries.remove();
+    int length = queue.removeOldestMessage();
+    queuedLength -= length;
+    groupLengths[groupIndex] -= length;
+    if (groupLengths[groupIndex] == 0) {
+      groupIndex++;
+      if (queue.getLength() == 0) {
+        readyIds.clear(partitionId);
       }
     }
   }
 
-  private void insertAtHead(byte[] bytes) {
-    int shift = Math.max(0, bytes.length - headOffset);
-    if (shift > 0) {
-      messages.checkLimit(tailOffset + shift);
-      byte[] array = messages.byteArray();
-      System.arraycopy(array, headOffset, array, headOffset + shift, tailOffset - headOffset);
+  private boolean passMessage(MessageQueue queue, int offset, Handler handler) {
+    MessageReader reader = queue.wrapMessage(offset, queuedReader);
+    byte type = reader.getByte();
+    return handler.handleMessage(type, queue.getMemberId(offset), reader.getPartitionId(), reader);
+  }
+
+  private void deferPartition(int partitionId) {
+    groupIndex++;
+    readyIds.clear(partitionId);
+    deferredIds.set(partitionId);
+    deferredLength += queues[partitionId].getLength();
+  }
+
+  private void resumeDeferredPartitions() {
+    for (int id = deferredIds.nextSetBit(0); id >= 0; id = deferredIds.nextSetBit(id + 1)) {
+      if (!leaseCheck.isAwaitingLease(id, context.getNowNs())) {
+        deferredIds.clear(id);
+        readyIds.set(id);
+        deferredLength -= queues[id].getLength();
+      }
     }
-    tailOffset += shift;
-    headOffset += shift - bytes.length;
-    prefetchedOffset = headOffset;
-    messages.putBytes(headOffset, bytes);
-  }
-
-  private MessageReader wrapMessage(int offset) {
-    return queuedReader.wrap(messages, offset + HEADER_LENGTH, messages.getInt(offset));
-  }
-
-  private long getMemberId(int offset) {
-    return messages.getLong(offset + MEMBER_ID_OFFSET);
   }
 }

@@ -39,6 +39,14 @@ class SendWindowTest {
     assertEquals(342, countAdmittedCallsWithShare(85, 1_000_000_000));
   }
 
+  @Test
+  void hotPartitionLeavesAnEighthMoreToTheOthers() {
+    SendWindow window = new SendWindow(1, 3);
+
+    assertEquals(2731, fillWindow(window, null));
+    assertEquals(341, fillWindow(window, null, false));
+  }
+
   private static int countAdmittedCallsWithShare(int share, long ageNs) {
     SendWindow window = new SendWindow(1, 240);
     window.recordShare(share, -ageNs);
@@ -56,6 +64,10 @@ class SendWindowTest {
   }
 
   private static int fillWindow(SendWindow window, @Nullable EntryLengthEstimate estimate) {
+    return fillWindow(window, estimate, true);
+  }
+
+  private static int fillWindow(SendWindow window, @Nullable EntryLengthEstimate estimate, boolean isOnePartition) {
     for (int count = 0; ; count++) {
       PendingUpdate update =
           new PendingUpdate() {
@@ -63,7 +75,7 @@ class SendWindowTest {
             protected void deliver() {}
           };
       update.entryEstimate = estimate;
-      if (!window.tryAcquire(update, false, 0)) {
+      if (!window.tryAcquire(update, isOnePartition ? count : 1, 0)) {
         return count;
       }
     }

@@ -1,0 +1,116 @@
+package io.stategrid.testkit.simulation;
+
+import static io.stategrid.testkit.simulation.CounterCluster.KEY;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Outcome;
+import io.stategrid.Processor;
+import io.stategrid.UpdateResult;
+import io.stategrid.UpdateSession;
+import io.stategrid.Value;
+import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.ResultRecord;
+import io.stategrid.testkit.simulation.CounterCluster.Counter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a backlog or a stall of one partition costs the other calls to its primary. */
+class HotPartitionTest {
+  private static final int SCALE_OFFSET = Byte.BYTES + Integer.BYTES + Long.BYTES + Byte.BYTES;
+  private static final String LONG_TEXT = "x".repeat(4000);
+
+  /** Takes as many nanoseconds as its argument says. */
+  private final Processor<Counter, Counter> block =
+      Processor.of(
+          "block",
+          1,
+          Counter.class,
+          Counter.class,
+          (_, arguments, _) -> blockPrimary(arguments.get().value()));
+
+  private final CounterCluster grid = new CounterCluster(1, 4, config -> config.addProcessor(block).setPartitionCount(12));
+  private final SimulatedProcess primary = grid.getPrimary();
+  private final SimulatedProcess caller = grid.getNonReplicas().getFirst();
+  private int slowCallCount;
+  private int minWindowScale = ResultRecord.WHOLE_SHARE;
+
+  @AfterEach
+  void closeCluster() {
+    grid.close();
+  }
+
+  @Test
+  void neighbourWaitsNeitherForWindowNorInQueueOfHotPartition() {
+    long neighbourKey = findNeighbourKey();
+    UpdateSession session = caller.getNode().openSession(1000);
+    Value<Counter> slowArguments = block.getArgumentSchema().newValue();
+    slowArguments.set(new Counter(2_000_000, LONG_TEXT));
+    for (int count = 0; count < 200; count++) {
+      assertTrue(session.trySubmit(block, KEY, slowArguments, count));
+    }
+    grid.cluster.runUntil(() -> slowCallCount >= 30, CounterCluster.TIMEOUT);
+    int startCount = slowCallCount;
+
+    submitCalls(neighbourKey, 10, 0).forEach(this::assertApplied);
+
+    assertTrue(slowCallCount - startCount < 20, "waitCount=" + (slowCallCount - startCount));
+  }
+
+  @Test
+  void stallOfPrimaryKeepsSendWindows() {
+    for (int round = 0; round < 5; round++) {
+      submitCalls(KEY, 100, 0).forEach(this::assertApplied);
+    }
+    caller.interceptMessages((sourceId, buffer, offset, length) -> {
+      if (buffer.getByte(offset) == MessageType.RESULTS) {
+        minWindowScale =
+            Math.min(minWindowScale, Byte.toUnsignedInt(buffer.getByte(offset + SCALE_OFFSET)));
+      }
+      caller.getNode().onMessage(sourceId, buffer, offset, length);
+    });
+
+    var stalledCalls = submitCalls(findNeighbourKey(), 1, 50_000_000);
+    submitCalls(KEY, 100, 0).forEach(this::assertApplied);
+    stalledCalls.forEach(this::assertApplied);
+    grid.cluster.runFor(Duration.ofMillis(20));
+    submitCalls(KEY, 100, 0).forEach(this::assertApplied);
+
+    assertEquals(ResultRecord.WHOLE_SHARE, minWindowScale);
+  }
+
+  private List<CompletableFuture<UpdateResult<Counter>>> submitCalls(
+      long routingKey, int callCount, long durationNs) {
+    List<CompletableFuture<UpdateResult<Counter>>> futures = new ArrayList<>();
+    while (futures.size() < callCount) {
+      futures.add(caller.getClient().updateAsync(block, routingKey, new Counter(durationNs, "")));
+    }
+    return futures;
+  }
+
+  private void assertApplied(CompletableFuture<UpdateResult<Counter>> future) {
+    assertEquals(Outcome.APPLIED, grid.cluster.awaitResult(future).outcome());
+  }
+
+  /** Returns a routing key of another partition with the same primary. */
+  private long findNeighbourKey() {
+    SimulatedClient client = caller.getClient();
+    return LongStream.range(0, 1000)
+        .filter(key -> client.getPartitionId(key) != client.getPartitionId(KEY))
+        .filter(key -> primary.equals(grid.cluster.findPrimary(client.getPartitionId(key))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void blockPrimary(long durationNs) {
+    if (durationNs > 0) {
+      slowCallCount++;
+      primary.blockProcessorCall(durationNs, false);
+    }
+  }
+}

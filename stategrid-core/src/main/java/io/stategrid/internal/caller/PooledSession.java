@@ -51,6 +51,9 @@ public final class PooledSession implements UpdateSession {
   private final Consumer<PendingUpdate> batchAdder = completedBatch::add;
   private final AtomicLong activeThreadId = new AtomicLong(NO_THREAD);
 
+  /** Low-priority updates that have ended without a visit of the agent. */
+  private final ArrayDeque<PendingUpdate> refusedUpdates;
+
   /** Replaces {@link #completions} once the member has failed. */
   private @Nullable ArrayDeque<PendingUpdate> finalCompletions;
 
@@ -67,6 +70,7 @@ public final class PooledSession implements UpdateSession {
     }
     this.agent = agent;
     completions = new OneToOneConcurrentArrayQueue<>(maxInFlight);
+    refusedUpdates = new ArrayDeque<>(maxInFlight);
     updates = new SessionUpdate[maxInFlight];
     Arrays.setAll(updates, SessionUpdate::new);
     freeUpdates = updates.clone();
@@ -175,7 +179,7 @@ public final class PooledSession implements UpdateSession {
   }
 
   private boolean tryBeginPoll(boolean isNested) {
-    boolean isEmpty = completions.isEmpty() && completedBatch.isEmpty() && uncopiedUpdate == null;
+    boolean isEmpty = completions.isEmpty() && completedBatch.isEmpty() && refusedUpdates.isEmpty() && uncopiedUpdate == null;
     return (!isEmpty || agent.isAbandoned()) && tryEnter(isNested);
   }
 
@@ -200,6 +204,9 @@ public final class PooledSession implements UpdateSession {
     if (agent.isAbandoned()) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
       getFinalCompletions().add(update);
+    } else if (agent.isRefusedForOverload(update)) {
+      update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.OVERLOAD_ERROR);
+      refusedUpdates.add(update);
     } else if (!agent.trySubmit(update)) {
       return false;
     }
@@ -239,7 +246,7 @@ public final class PooledSession implements UpdateSession {
   private @Nullable PendingUpdate removeDelivered() {
     if (completedBatch.isEmpty()) {
       if (completions.drain(batchAdder, UpdateBatch.CAPACITY) == 0) {
-        return null;
+        return refusedUpdates.poll();
       }
       completedBatch.prefetch();
     }

@@ -35,7 +35,7 @@ final class RequestChannel {
   private final LocalReader localReader;
   private final long updateTimeoutNs;
   private final TimeoutStreak timeoutStreak;
-  private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final OverloadState overload = new OverloadState();
   private final ResultReceipt receipt = new ResultReceipt();
   private final LongCall longCall = new LongCall();
   private @Nullable PendingUpdate[] updates = new PendingUpdate[16];
@@ -61,7 +61,6 @@ final class RequestChannel {
   /** No update from here on has a low priority. */
   private long lowPriorityEndSequence;
 
-  private volatile boolean isOverloaded;
   private int sendEpoch;
   private long sendMemberId;
   private long retryTimeoutNs;
@@ -116,28 +115,28 @@ final class RequestChannel {
     return primaries.getReachablePrimaryId(partitionId);
   }
 
-  /** Returns whether a lasting backlog precedes the next update. */
-  boolean checkOverload() {
-    long nowNs = context.getNowNs();
-    long waitNs =
-        unsentSequence < untimedSequence
-            ? Math.max(1, nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs)
-            : 0;
-    boolean hasBacklog = overloadDetector.recordWait(waitNs, nowNs);
-    if (hasBacklog != isOverloaded) {
-      isOverloaded = hasBacklog;
+  /**
+   * Detects a lasting backlog, and refuses its low priorities. A partition without a reachable
+   * primary, whose {@code window} is null, keeps them.
+   */
+  void checkOverload(@Nullable SendWindow window) {
+    if (window != null || hasUnsentUpdates()) {
+      overload.setWindow(window);
     }
-    return hasBacklog;
+    if ((hasUnsentUpdates() || overload.hasBacklog()) && recordWait() && window != null) {
+      refuseUnsentLowPriorityUpdates();
+      recordWait(); // An empty channel is not visited again.
+    }
   }
 
-  /** Returns whether updates are unsent, or were at the last {@link #checkOverload}. */
-  boolean isOverloadCheckDue() {
-    return hasUnsentUpdates() || overloadDetector.hasBacklog();
+  /** Stops refusing updates for the congestion of the previous primary. */
+  void onNewPrimary() {
+    overload.setWindow(null);
   }
 
-  /** Returns the last result of {@link #checkOverload}. Any thread may call this. */
+  /** Returns whether a new low-priority update must be refused. Any thread may call this. */
   boolean isOverloaded() {
-    return isOverloaded;
+    return overload.isRefusing();
   }
 
   /** Ends a low-priority update that has no sequence, or whose sequence was never sent. */
@@ -151,7 +150,7 @@ final class RequestChannel {
    * Refuses the low-priority updates that were accepted before the overload was known. The other
    * unsent ones take their sequences, in order. All of them must have a deadline.
    */
-  void refuseUnsentLowPriorityUpdates() {
+  private void refuseUnsentLowPriorityUpdates() {
     if (lowPriorityEndSequence <= unsentSequence) {
       return;
     }
@@ -237,9 +236,6 @@ final class RequestChannel {
         receipt.clear();
       }
       remainingBytes -= context.getWriter().getPosition();
-    }
-    if (hasUnsentUpdates()) {
-      overloadDetector.shareBacklog(window.overloadDetector, context.getNowNs());
     }
     return remainingBytes;
   }
@@ -373,6 +369,16 @@ final class RequestChannel {
       }
       deliverOldest();
     }
+  }
+
+  /** Returns whether the backlog is lasting. All updates must have a deadline. */
+  private boolean recordWait() {
+    long nowNs = context.getNowNs();
+    long waitNs =
+        hasUnsentUpdates()
+            ? Math.max(1, nowNs + updateTimeoutNs - getUpdate(unsentSequence).deadlineNs)
+            : 0;
+    return overload.recordWait(waitNs, nowNs);
   }
 
   /** Returns how long the unresolved updates may go unvisited. */

@@ -31,6 +31,9 @@ final class SendWindow {
   /** Knows the latest overload of any partition that uses this window. */
   final OverloadDetector overloadDetector = new OverloadDetector();
 
+  /** How many partitions of this window have a long backlog of normal priorities. */
+  private volatile int congestedPartitionCount;
+
   private int limitBytes;
   private int shareBytes;
   private int scale = ResultRecord.WHOLE_SHARE;
@@ -58,6 +61,16 @@ final class SendWindow {
   /** Takes the {@code windowScale} of the same message. It lasts as long as the share. */
   void setScale(int scale) {
     this.scale = scale;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the agent writes it.
+  void addCongestedPartitions(int count) {
+    congestedPartitionCount += count;
+  }
+
+  /** Returns whether all low priorities must yield to a partition. Any thread may call this. */
+  boolean isCongested() {
+    return congestedPartitionCount > 0;
   }
 
   /** Returns the recent time from sending a request to its result, queueing included. */

@@ -11,12 +11,14 @@ import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PrimaryDirectory;
+import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -56,6 +58,10 @@ public final class UpdateAgent {
   private final Long2ObjectHashMap<SendWindow> windows = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<EntryLengthEstimate> entryEstimates = new Int2ObjectHashMap<>();
   private final ProcessorGate processorGate;
+
+  /** The refusals on submitting threads that the agent has not yet added to its counter. */
+  private final AtomicLong submitterRefusalCount = new AtomicLong();
+
   private int pendingCount;
   private int callerId;
   private int memberCount;
@@ -97,13 +103,17 @@ public final class UpdateAgent {
   }
 
   /**
-   * Returns whether {@code update} has a low priority, and its partition a lasting backlog. Any
-   * thread may call this.
+   * Returns whether {@code update} has a low priority and its partition is overloaded, and if so
+   * counts a refusal. Any thread may call this.
    */
   public boolean isRefusedForOverload(PendingUpdate update) {
-    return update.isLowPriority()
+    boolean isRefused = update.isLowPriority()
         && channels[Partitioner.getPartitionId(update.getRoutingKey(), channels.length)]
             .isOverloaded();
+    if (isRefused) {
+      submitterRefusalCount.incrementAndGet();
+    }
+    return isRefused;
   }
 
   /** Throws unless the table of {@code row} is declared. Any thread may call this. */
@@ -131,7 +141,7 @@ public final class UpdateAgent {
 
   /** Repeats the outstanding requests of a partition at once, because it has a new primary. */
   public void onNewPrimary(int partitionId) {
-    activateChannel(partitionId);
+    activateChannel(partitionId).onNewPrimary();
   }
 
   /** Handles RESULTS. */
@@ -201,6 +211,9 @@ public final class UpdateAgent {
   /** Sends what has been submitted, and delivers what has been released. */
   public void doWork() {
     takeSubmissions();
+    if (submitterRefusalCount.get() != 0) {
+      context.add(Counter.LOW_PRIORITY_REFUSALS, submitterRefusalCount.getAndSet(0));
+    }
     if (earliestDueNs == Long.MAX_VALUE) {
       return;
     }
@@ -295,18 +308,13 @@ public final class UpdateAgent {
   private long serveChannel(RequestChannel channel, long nowNs) {
     channel.startTimeouts(nowNs);
     long primaryMemberId = channel.hasUnresolvedUpdates() ? channel.getReachablePrimaryId() : 0;
-    boolean canSend = primaryMemberId != 0 && callerId != 0;
-    if (canSend) {
-      remainingCycleBytes =
-          channel.sendRequests(callerId, getWindow(primaryMemberId), remainingCycleBytes);
+    SendWindow window = primaryMemberId != 0 && callerId != 0 ? getWindow(primaryMemberId) : null;
+    if (window != null) {
+      remainingCycleBytes = channel.sendRequests(callerId, window, remainingCycleBytes);
     }
     pendingCount -= channel.getPendingCount();
     long dueNs = Math.min(channel.deliverCompletions(nowNs), channel.sendReceipt(callerId, nowNs));
-    // A partition without a primary keeps its backlog.
-    if (channel.isOverloadCheckDue() && channel.checkOverload() && canSend) {
-      channel.refuseUnsentLowPriorityUpdates();
-      channel.checkOverload(); // An empty channel is not visited again.
-    }
+    channel.checkOverload(window);
     pendingCount += channel.getPendingCount();
     return dueNs;
   }

@@ -4,6 +4,7 @@ import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Completion;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
@@ -48,18 +49,36 @@ class HotPartitionTest {
   @Test
   void neighbourWaitsNeitherForWindowNorInQueueOfHotPartition() {
     long neighbourKey = findNeighbourKey();
-    UpdateSession session = caller.getNode().openSession(1000);
-    Value<Counter> slowArguments = block.getArgumentSchema().newValue();
-    slowArguments.set(new Counter(2_000_000, LONG_TEXT));
-    for (int count = 0; count < 200; count++) {
-      assertTrue(session.trySubmit(block, KEY, slowArguments, count));
-    }
+    submitSlowCalls(200);
     grid.cluster.runUntil(() -> slowCallCount >= 30, CounterCluster.TIMEOUT);
     int startCount = slowCallCount;
 
     submitCalls(neighbourKey, 10, 0).forEach(this::assertApplied);
 
     assertTrue(slowCallCount - startCount < 20, "waitCount=" + (slowCallCount - startCount));
+  }
+
+  @Test
+  void lowPrioritiesOfNeighbourYieldToLastingBacklogOfNormalPriorities() {
+    long neighbourKey = findNeighbourKey();
+    UpdateSession session = caller.getNode().openSession(1);
+    Completion completion = session.newCompletion();
+    Value<Counter> arguments = block.getArgumentSchema().newValue();
+    arguments.set(new Counter(0, ""));
+    submitCalls(neighbourKey, 1, 0).forEach(this::assertApplied);
+    submitSlowCalls(700);
+    grid.cluster.runUntil(() -> slowCallCount >= 550, CounterCluster.TIMEOUT);
+
+    assertTrue(session.trySubmit(block.withLowPriority(), neighbourKey, arguments, 0));
+    assertTrue(session.poll(completion), "the refusal has waited for the agent");
+    assertEquals(Outcome.NOT_APPLIED, completion.getOutcome());
+
+    grid.cluster.runUntil(() -> slowCallCount == 700, CounterCluster.TIMEOUT);
+    assertTrue(session.trySubmit(block.withLowPriority(), neighbourKey, arguments, 0));
+    grid.cluster.runFor(Duration.ofMillis(100));
+    assertTrue(session.poll(completion));
+    assertEquals(Outcome.APPLIED, completion.getOutcome());
+    assertEquals(1, CounterCluster.getStatistic(caller, "low_priority_refusals"));
   }
 
   @Test
@@ -82,6 +101,18 @@ class HotPartitionTest {
     submitCalls(KEY, 100, 0).forEach(this::assertApplied);
 
     assertEquals(ResultRecord.WHOLE_SHARE, minWindowScale);
+  }
+
+  /** Submits calls of 2 ms to the hot partition. A whole send window holds about 60. */
+  private void submitSlowCalls(int callCount) {
+    UpdateSession session = caller.getNode().openSession(callCount);
+    Value<Counter> arguments = block.getArgumentSchema().newValue();
+    arguments.set(new Counter(2_000_000, LONG_TEXT));
+    while (session.getInFlightCount() < callCount) {
+      if (!session.trySubmit(block, KEY, arguments, 0)) {
+        grid.cluster.runFor(Duration.ofMillis(1));
+      }
+    }
   }
 
   private List<CompletableFuture<UpdateResult<Counter>>> submitCalls(

@@ -66,14 +66,16 @@ class HotPartitionTest {
     Value<Counter> arguments = block.getArgumentSchema().newValue();
     arguments.set(new Counter(0, ""));
     submitCalls(neighbourKey, 1, 0).forEach(this::assertApplied);
-    submitSlowCalls(700);
-    grid.cluster.runUntil(() -> slowCallCount >= 550, CounterCluster.TIMEOUT);
+    CounterCluster.dropMessages(caller, MessageType.RESULTS);
+    submitSlowCalls(100);
+    grid.cluster.runFor(Duration.ofMillis(1100));
 
     assertTrue(session.trySubmit(block.withLowPriority(), neighbourKey, arguments, 0));
     assertTrue(session.poll(completion), "the refusal has waited for the agent");
     assertEquals(Outcome.NOT_APPLIED, completion.getOutcome());
 
-    grid.cluster.runUntil(() -> slowCallCount == 700, CounterCluster.TIMEOUT);
+    caller.interceptMessages(caller.getNode());
+    grid.cluster.runUntil(() -> slowCallCount == 100, CounterCluster.TIMEOUT);
     assertTrue(session.trySubmit(block.withLowPriority(), neighbourKey, arguments, 0));
     grid.cluster.runFor(Duration.ofMillis(100));
     assertTrue(session.poll(completion));

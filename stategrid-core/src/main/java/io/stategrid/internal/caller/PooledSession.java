@@ -179,7 +179,11 @@ public final class PooledSession implements UpdateSession {
   }
 
   private boolean tryBeginPoll(boolean isNested) {
-    boolean isEmpty = completions.isEmpty() && completedBatch.isEmpty() && refusedUpdates.isEmpty() && uncopiedUpdate == null;
+    boolean isEmpty =
+        completions.isEmpty()
+            && completedBatch.isEmpty()
+            && refusedUpdates.isEmpty()
+            && uncopiedUpdate == null;
     return (!isEmpty || agent.isAbandoned()) && tryEnter(isNested);
   }
 

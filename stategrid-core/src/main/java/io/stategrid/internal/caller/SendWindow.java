@@ -93,7 +93,8 @@ final class SendWindow {
       long partitionBytes = Math.min(precedingCount * chargeBytes, usedBytes);
       int currentLimitBytes = getLimitBytes(runTimeNs);
       if (precedingCount > 0
-          && usedBytes >= currentLimitBytes + (currentLimitBytes - partitionBytes) / RESERVE_DIVISOR) {
+          && usedBytes
+              >= currentLimitBytes + (currentLimitBytes - partitionBytes) / RESERVE_DIVISOR) {
         return false;
       }
       release(update);

@@ -107,9 +107,10 @@ public final class UpdateAgent {
    * counts a refusal. Any thread may call this.
    */
   public boolean isRefusedForOverload(PendingUpdate update) {
-    boolean isRefused = update.isLowPriority()
-        && channels[Partitioner.getPartitionId(update.getRoutingKey(), channels.length)]
-            .isOverloaded();
+    boolean isRefused =
+        update.isLowPriority()
+            && channels[Partitioner.getPartitionId(update.getRoutingKey(), channels.length)]
+                .isOverloaded();
     if (isRefused) {
       submitterRefusalCount.incrementAndGet();
     }

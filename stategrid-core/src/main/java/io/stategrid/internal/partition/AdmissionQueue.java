@@ -13,9 +13,10 @@ import java.util.BitSet;
  * overload a primary thus keeps replicating, renewing leases and sending heartbeats at its usual
  * pace, so overload slows its callers but makes no copy stale and starts no failover.
  *
- * <p>Each partition has a queue, and they are served round-robin, so a hot one delays its neighbours
- * by one group. The rows of a group are loaded together first, so that the cache misses of many
- * requests overlap. Under a backlog a group has few partitions, and so becomes few, long appends.
+ * <p>Each partition has a queue, and they are served round-robin, so a hot one delays its
+ * neighbours by one group. The rows of a group are loaded together first, so that the cache misses
+ * of many requests overlap. Under a backlog a group has few partitions, and so becomes few, long
+ * appends.
  *
  * <p>A partition that awaits a lease is skipped. A dropped request would cost its caller a timeout
  * and two more passes through this queue.
@@ -225,7 +226,9 @@ final class AdmissionQueue {
   private int prefetchMessages(int partitionId) {
     MessageQueue queue = queues[partitionId];
     int offset = 0;
-    for (; offset < Math.min(queue.getLength(), GROUP_BYTES); offset += queue.getMessageLength(offset)) {
+    for (;
+        offset < Math.min(queue.getLength(), GROUP_BYTES);
+        offset += queue.getMessageLength(offset)) {
       try {
         passMessage(queue, offset, prefetcher);
       } catch (MalformedMessageException _) {

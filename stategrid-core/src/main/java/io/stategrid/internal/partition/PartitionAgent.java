@@ -172,7 +172,8 @@ public final class PartitionAgent {
     Partition partition = partitions[partitionId];
     cycle.activatePartition(partitionId);
     switch (type) {
-      case MessageType.REQUESTS, MessageType.READ -> admissionQueue.add(memberId, partitionId, reader);
+      case MessageType.REQUESTS, MessageType.READ ->
+          admissionQueue.add(memberId, partitionId, reader);
       case MessageType.APPEND -> partition.onAppend(memberId, reader.getInt(), reader);
       case MessageType.APPEND_ACK -> partition.onAck(memberId, reader.getInt(), reader);
       case MessageType.FENCE -> partition.onFence(memberId, reader.getInt());

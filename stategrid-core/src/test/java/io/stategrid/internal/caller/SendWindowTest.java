@@ -67,7 +67,8 @@ class SendWindowTest {
     return fillWindow(window, estimate, true);
   }
 
-  private static int fillWindow(SendWindow window, @Nullable EntryLengthEstimate estimate, boolean isOnePartition) {
+  private static int fillWindow(
+      SendWindow window, @Nullable EntryLengthEstimate estimate, boolean isOnePartition) {
     for (int count = 0; ; count++) {
       PendingUpdate update =
           new PendingUpdate() {

@@ -35,7 +35,8 @@ class HotPartitionTest {
           Counter.class,
           (_, arguments, _) -> blockPrimary(arguments.get().value()));
 
-  private final CounterCluster grid = new CounterCluster(1, 4, config -> config.addProcessor(block).setPartitionCount(12));
+  private final CounterCluster grid =
+      new CounterCluster(1, 4, config -> config.addProcessor(block).setPartitionCount(12));
   private final SimulatedProcess primary = grid.getPrimary();
   private final SimulatedProcess caller = grid.getNonReplicas().getFirst();
   private int slowCallCount;

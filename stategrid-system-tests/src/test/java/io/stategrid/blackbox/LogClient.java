@@ -19,6 +19,7 @@ import io.stategrid.blackbox.Event.Status;
 import io.stategrid.blackbox.Event.Type;
 import io.stategrid.blackbox.LogModel.Head;
 import io.stategrid.blackbox.LogModel.Item;
+import io.stategrid.blackbox.LogModel.Request;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -32,21 +33,14 @@ record LogClient(Grid grid, History history, BooleanSupplier isRunning) {
     LogReader reader = new LogReader(grid, history);
     List<Method> methods =
         List.of(Method.SINGLE_ROW, Method.MULTI_ROW, Method.BATCH, Method.HANDLE);
-    Value<Item> item = APPEND.getArgumentSchema().newValue();
+    Value<Item> item = APPEND.getResultSchema().newValue();
     try (UpdateSession session = grid.openSession(512)) {
       Completion completion = session.newCompletion();
       while (isRunning.getAsBoolean() || session.getInFlightCount() > 0) {
         if (isRunning.getAsBoolean()
             && random.nextInt(40) == 0
             && session.getInFlightCount() < 480) {
-          int key = random.nextInt(KEY_COUNT);
-          for (int count = 1 << random.nextInt(6); count > 0; count--) {
-            Event update = beginUpdate(Method.SESSION, key);
-            item.set(new Item(update.id()));
-            if (!session.trySubmit(APPEND, key, item, update.id())) {
-              endUpdate(update, Outcome.NOT_APPLIED, 0, 0);
-            }
-          }
+          submitBurst(session);
         }
         while (session.poll(completion)) {
           long count = 0;
@@ -63,13 +57,33 @@ record LogClient(Grid grid, History history, BooleanSupplier isRunning) {
     }
   }
 
+  /** A rare burst is long and large enough to fill the send window of its primary. */
+  private void submitBurst(UpdateSession session) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    Value<Request> request = APPEND.getArgumentSchema().newValue();
+    boolean isLarge = random.nextInt(100) == 0;
+    String padding = "x".repeat(isLarge ? 4000 : 0);
+    int key = random.nextInt(KEY_COUNT);
+    for (int count = isLarge ? 200 : 1 << random.nextInt(6); count > 0; count--) {
+      Event update = beginUpdate(Method.SESSION, key);
+      request.set(new Request(update.id(), padding));
+      if (!session.trySubmit(
+          random.nextInt(3) == 0 ? LogModel.LOW_PRIORITY_APPEND : APPEND,
+          key,
+          request,
+          update.id())) {
+        endUpdate(update, Outcome.NOT_APPLIED, 0, 0);
+      }
+    }
+  }
+
   /** Reads each of its updates back at once. */
   void runBlockingUpdates() {
     LogReader reader = new LogReader(grid, history);
     while (isRunning.getAsBoolean()) {
       int key = ThreadLocalRandom.current().nextInt(KEY_COUNT);
       Event update = beginUpdate(Method.BLOCKING, key);
-      UpdateResult<Item> result = grid.update(APPEND, key, new Item(update.id()));
+      UpdateResult<Item> result = grid.update(APPEND, key, new Request(update.id(), ""));
       Item count = result.value();
       endUpdate(update, result.outcome(), result.version(), count == null ? 0 : count.value());
       reader.readKey(Method.MULTI_ROW, key);

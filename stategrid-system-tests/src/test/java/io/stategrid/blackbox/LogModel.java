@@ -13,6 +13,8 @@ final class LogModel {
 
   record Item(long value) {}
 
+  record Request(long operationId, String padding) {}
+
   static final int KEY_COUNT = 16;
   static final Table<Head> HEADS = Table.of("heads", Head.class);
 
@@ -24,8 +26,11 @@ final class LogModel {
   /** The newest rows of {@link #LOG}, so that each update also inserts and deletes a row. */
   static final Table<Item> WINDOW = Table.of("window", Item.class);
 
-  static final Processor<Item, Item> APPEND =
-      Processor.of("append", 1, Item.class, Item.class, LogModel::appendItem);
+  static final Processor<Request, Item> APPEND =
+      Processor.of("append", 1, Request.class, Item.class, LogModel::appendItem);
+  static final Processor<Request, Item> LOW_PRIORITY_APPEND =
+      Processor.of("append_low_priority", 1, Request.class, Item.class, LogModel::appendItem)
+          .withLowPriority();
 
   private LogModel() {}
 
@@ -35,12 +40,13 @@ final class LogModel {
         .addTable(MIRRORS)
         .addTable(LOG)
         .addTable(WINDOW)
-        .addProcessor(APPEND);
+        .addProcessor(APPEND)
+        .addProcessor(LOW_PRIORITY_APPEND);
   }
 
   private static void appendItem(
-      ProcessorContext context, Value<Item> arguments, Value<Item> result) {
-    Item item = arguments.get();
+      ProcessorContext context, Value<Request> arguments, Value<Item> result) {
+    Item item = new Item(arguments.get().operationId());
     Head previous = context.getRow(HEADS, 0).get();
     long count = previous.count() + 1;
     long hash = LogChecker.extendHash(previous.hash(), item.value());

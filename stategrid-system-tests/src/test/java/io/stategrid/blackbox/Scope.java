@@ -16,7 +16,7 @@ record Scope(long id, List<Long> books, long netLimit, long grossLimit) {
   static final long POSITION_LIMIT = 60;
 
   static final List<Long> BOOK_IDS = List.of(101L, 102L, 103L, 104L, 105L);
-  static final Scope FIRM = new Scope(0, BOOK_IDS, 450, 700);
+  static final Scope FIRM = new Scope(0, BOOK_IDS, 450, 600);
   static final List<Scope> ALL =
       List.of(
           new Scope(101, List.of(101L), 150, 200),
@@ -24,8 +24,8 @@ record Scope(long id, List<Long> books, long netLimit, long grossLimit) {
           new Scope(103, List.of(103L), 150, 200),
           new Scope(104, List.of(104L), 150, 200),
           new Scope(105, List.of(105L), 150, 200),
-          new Scope(1, List.of(101L, 102L), 220, 320),
-          new Scope(2, List.of(103L, 104L), 220, 320),
+          new Scope(1, List.of(101L, 102L), 220, 290),
+          new Scope(2, List.of(103L, 104L), 220, 290),
           FIRM);
 
   boolean isBook() {

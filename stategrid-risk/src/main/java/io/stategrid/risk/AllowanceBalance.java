@@ -37,6 +37,10 @@ final class AllowanceBalance {
 
   private final String[] orderIds = new String[MAX_UNRECORDED_COUNT];
   private long acceptedCount;
+
+  /** The count at which the ring last restarted, so that a rare order reuses its first entry. */
+  private long ringStartCount;
+
   private long recordedCount;
   private long grantedTotal;
   private long returnedTotal;
@@ -64,21 +68,32 @@ final class AllowanceBalance {
       return false;
     }
     usableAmount -= amount;
-    int index = (int) (acceptedCount++ % MAX_UNRECORDED_COUNT);
-    int offset = index * ORDER_LENGTH;
-    orders[offset + INSTRUMENT] = instrument;
-    orders[offset + QUANTITY] = quantity;
-    orders[offset + PRICE] = price;
+    stageOrder(instrument, quantity, price, orderId);
+    int offset = getRingIndex(acceptedCount++) * ORDER_LENGTH;
     orders[offset + AMOUNT] = amount;
     orders[offset + BOOK_SEQUENCE] = bookSequence;
-    orderIds[index] = orderId;
     return true;
+  }
+
+  /** Writes the next free entry. A call before the check's reads overlaps their cache misses. */
+  void stageOrder(long instrument, long quantity, long price, String orderId) {
+    if (acceptedCount - recordedCount < MAX_UNRECORDED_COUNT) {
+      int index = getRingIndex(acceptedCount);
+      orders[index * ORDER_LENGTH + INSTRUMENT] = instrument;
+      orders[index * ORDER_LENGTH + QUANTITY] = quantity;
+      orders[index * ORDER_LENGTH + PRICE] = price;
+      orderIds[index] = orderId;
+    }
+  }
+
+  private int getRingIndex(long count) {
+    return (int) ((count - ringStartCount) % MAX_UNRECORDED_COUNT);
   }
 
   /** Keeps what the check of the last charged order has read, for its {@link Decision}. */
   void describeLastCheck(
       long timeNs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
-    int offset = (int) ((acceptedCount - 1) % MAX_UNRECORDED_COUNT) * ORDER_LENGTH;
+    int offset = getRingIndex(acceptedCount - 1) * ORDER_LENGTH;
     orders[offset + TIME_NS] = timeNs;
     orders[offset + MARK_PRICE] = markPrice;
     orders[offset + EXPOSURE] = exposure;
@@ -133,7 +148,7 @@ final class AllowanceBalance {
     List<OrderRecord> records = new ArrayList<>();
     long endCount = recordedCount;
     for (int length = 0; endCount < acceptedCount; endCount++) {
-      int index = (int) (endCount % MAX_UNRECORDED_COUNT);
+      int index = getRingIndex(endCount);
       length += OrderRecord.FIXED_LENGTH + orderIds[index].length();
       if (length > MAX_RECORDS_LENGTH) {
         break;
@@ -182,6 +197,7 @@ final class AllowanceBalance {
       return false;
     }
     recordedCount = reply.recordedCount();
+    ringStartCount = recordedCount == acceptedCount ? acceptedCount : ringStartCount;
     acknowledgedReturnedTotal = report.returnedTotal();
     acknowledgedEpoch = report.positionLimitEpoch();
     long grantedAmount = reply.grantedTotal() - grantedTotal;

@@ -4,6 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.AllowanceProcessors.Reply;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,24 @@ final class LocalCheck {
     final Row<PositionTerms> terms = PositionTerms.TABLE.newRow();
     final Row<BookControls.PositionLimit> positionLimit = BookControls.POSITION_TABLE.newRow();
     final Row<?>[] headRows = {head};
+
+    /** The rows of the book, and then the firm's head. */
     final Row<?>[] plainRows = {
-      totals.exposure, totals.limit, totals.controls, allowance, position
+      totals.exposure, totals.limit, totals.controls, allowance, position, head
     };
+
     final Row<?>[] allRows = {
-      totals.exposure, totals.limit, totals.controls, allowance, position, terms, positionLimit
+      totals.exposure,
+      totals.limit,
+      totals.controls,
+      allowance,
+      position,
+      terms,
+      positionLimit,
+      head
     };
+    final long[] routingKeys = new long[allRows.length];
+    final ReadStatus[] statuses = new ReadStatus[allRows.length];
   }
 
   private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
@@ -116,7 +129,8 @@ final class LocalCheck {
       return RiskStatus.NO_ALLOWANCE;
     }
     Rows rows = ROWS.get();
-    if (!readBook(rows, instrument) || !readFirm(rows)) {
+    balance.stageOrder(instrument, quantity, price, orderId);
+    if (!readBookAndHead(rows, instrument) || !readHalts(rows)) {
       return RiskStatus.STALE_COPY;
     }
     long nowNs = timer.getTimeNs();
@@ -164,7 +178,10 @@ final class LocalCheck {
 
   /** Returns whether a halt of the book or of a parent admits only closing orders. */
   synchronized boolean isReduceOnly(BookTotalRows totals) {
-    var _ = readFirm(ROWS.get()); // A stale copy leaves the last halts.
+    Rows rows = ROWS.get();
+    if (grid.tryRead(Firm.KEY, rows.headRows) != ReadStatus.STALE) {
+      var _ = readHalts(rows); // A stale copy leaves the last halts.
+    }
     return firmHaltStatus == RiskStatus.REDUCE_ONLY
         || parentHaltStatus == RiskStatus.REDUCE_ONLY
         || (totals.controls.getBoolean(BookControls.HAS_HALTS)
@@ -172,7 +189,7 @@ final class LocalCheck {
   }
 
   /** Reads the terms and the position limit only if they can exist. Returns false if stale. */
-  private boolean readBook(Rows rows, long instrument) {
+  private boolean readBookAndHead(Rows rows, long instrument) {
     rows.allowance.setKey(balance.holderId);
     rows.position.setKey(instrument);
     while (true) {
@@ -181,7 +198,10 @@ final class LocalCheck {
         rows.terms.setKey(instrument);
         rows.positionLimit.setKey(instrument);
       }
-      if (grid.tryRead(book, readsAll ? rows.allRows : rows.plainRows) == ReadStatus.STALE) {
+      Row<?>[] batch = readsAll ? rows.allRows : rows.plainRows;
+      Arrays.fill(rows.routingKeys, book);
+      rows.routingKeys[batch.length - 1] = Firm.KEY;
+      if (grid.tryReadBatch(rows.routingKeys, batch, rows.statuses, batch.length) > 0) {
         return false;
       }
       hasPositionLimits = rows.totals.controls.getLong(BookControls.POSITION_LIMIT_COUNT) > 0;
@@ -191,11 +211,11 @@ final class LocalCheck {
     }
   }
 
-  /** Reads the halts only if the head shows that they have changed. Returns false if stale. */
-  private boolean readFirm(Rows rows) {
-    if (grid.tryRead(Firm.KEY, rows.headRows) == ReadStatus.STALE) {
-      return false;
-    }
+  /**
+   * Reads the halts only if the head, which has just been read, shows that they have changed.
+   * Returns false if stale.
+   */
+  private boolean readHalts(Rows rows) {
     if (rows.head.getLong(HierarchyRows.HALT_VERSION) != haltVersion) {
       rows.parentHalts.setKey(parentKey);
       if (grid.tryRead(Firm.KEY, rows.firmRows) == ReadStatus.STALE) {

@@ -20,6 +20,7 @@ import io.stategrid.scenario.report.MetricsRecorder;
 import io.stategrid.scenario.workload.DataSet;
 import io.stategrid.scenario.workload.LimitPlan;
 import io.stategrid.scenario.workload.OrderGenerator;
+import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +43,7 @@ public final class OrderLoad implements AutoCloseable {
   public record Setup(
       Scenario scenario, DataSet dataSet, int processIndex, int incarnation, Path directory) {}
 
+  private static final System.Logger LOGGER = System.getLogger(OrderLoad.class.getName());
   private static final long CYCLE_NS = 1_000_000;
   private static final long PROGRESS_TIMEOUT_NS = 30_000_000_000L;
   private static final int MAX_CONCURRENT_CALL_COUNT = 64;
@@ -200,6 +202,7 @@ public final class OrderLoad implements AutoCloseable {
       loop.pollOrders(nowNs);
       LockSupport.parkNanos(nowNs + CYCLE_NS - System.nanoTime());
     }
+    LOGGER.log(Level.INFO, "Orders that no allowance decided: " + loop.getFallbackCounts());
     return waitUntil(() -> {
       loop.pollOrders(Long.MAX_VALUE);
       return loop.isIdle();

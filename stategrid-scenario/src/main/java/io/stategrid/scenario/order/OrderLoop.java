@@ -8,6 +8,8 @@ import io.stategrid.scenario.report.MetricsRecorder;
 import io.stategrid.scenario.workload.DataSet;
 import io.stategrid.scenario.workload.OrderGenerator.Order;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,6 +39,7 @@ final class OrderLoop {
   private final Queue<Decision> ownerDecisions = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Decision> workingOrders =
       new PriorityQueue<>(Comparator.comparingLong(Decision::getExpiryNs));
+  private final Map<RiskStatus, Integer> fallbackCounts = new EnumMap<>(RiskStatus.class);
   private int ownerCallCount;
 
   OrderLoop(
@@ -56,6 +59,11 @@ final class OrderLoop {
     return ownerCallCount == 0 && workingOrders.isEmpty() && settler.isIdle();
   }
 
+  /** Returns why allowances have not decided orders. */
+  Map<RiskStatus, Integer> getFallbackCounts() {
+    return fallbackCounts;
+  }
+
   void checkOrder(Order order) {
     int index = journal.addOrder(order.position(), order.quantity(), order.price());
     int instrument = dataSet.getInstrument(order.book(), order.position());
@@ -68,6 +76,9 @@ final class OrderLoop {
         status == RiskStatus.NO_ALLOWANCE
             || status == RiskStatus.STALE_COPY
             || status == RiskStatus.OWNER_REQUIRED;
+    if (needsOwner) {
+      fallbackCounts.merge(status, 1, Integer::sum);
+    }
     if (needsOwner && ownerCallCount < MAX_OWNER_CALL_COUNT) {
       ownerCallCount++;
       OrderArguments arguments =

@@ -110,13 +110,6 @@ final class Slot {
     UnsafeApi.putLongRelease(null, slot, header);
   }
 
-  /** Loads the first, middle and last word of a slot. The caller must use the result. */
-  static long loadLines(long slot, int stride) {
-    return getLong(slot)
-        + getLong(slot + (stride / 2 & -Long.BYTES))
-        + getLong(slot + stride - Long.BYTES);
-  }
-
   static long getVersion(long slot) {
     return getLong(slot + VERSION_OFFSET);
   }

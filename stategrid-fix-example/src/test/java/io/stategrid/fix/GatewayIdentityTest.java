@@ -143,6 +143,101 @@ class GatewayIdentityTest extends VenueModelFixture {
     assertUninterrupted(10 + quantity, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesReplacementThatIsReportedAsNewOrder(boolean isCanceledFirst) throws Exception {
+    ModelOrder order = model.acceptOrder("m", book, 10);
+    if (isCanceledFirst) {
+      model.endOrder(order, "4", "");
+    }
+    model.sendReport(model.createOrder("r", book, 100), "0", "41=m");
+    if (!isCanceledFirst) {
+      model.endOrder(order, "4", "");
+    }
+    assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservesNewOrderWithClientIdOfOneThatIsDoneForDay(boolean isReplaced) throws Exception {
+    ModelOrder order = model.acceptOrder("m", book, 50);
+    if (isReplaced) {
+      model.replaceOrder(order, "r", "");
+    }
+    model.endOrder(order, "3", "");
+    model.advanceDay();
+    model.acceptOrder("m", book, 100);
+    assertTrading(0, 100);
+    order.finalStatus = null;
+    model.sendReport(order, "D", "");
+    assertTrading(0, 150);
+  }
+
+  @Test
+  void reservesTwoRenewedOrdersWithOneClientId() throws Exception {
+    List<ModelOrder> orders =
+        List.of(model.acceptOrder("m", book, 50), model.acceptOrder("m", book, 50));
+    orders.forEach(order -> model.endOrder(order, "3", ""));
+    model.advanceDay();
+    for (ModelOrder order : orders) {
+      order.finalStatus = null;
+      order.orderId += "n";
+      model.sendReport(order, "D", "");
+    }
+    assertTrading(0, 100);
+  }
+
+  @Test
+  void renewalWithOriginalClientIdAndNewOrderIdKeepsOneOrder() throws Exception {
+    ModelOrder order = model.acceptOrder("m", book, 100);
+    model.replaceOrder(order, "r", "");
+    order.orderId = "renewed";
+    model.sendReport(order, "0", "41=m");
+    assertTrading(0, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksLostFillOfOpenOrdersWithEqualKeysInTwoBooks(boolean isOwnFill) throws Exception {
+    ModelOrder foreignOrder = model.acceptOrder("a", otherBook, 100);
+    model.fillOrder(foreignOrder, 100, "17=t");
+    session.awaitProcessing();
+    ModelOrder ownOrder = placeOrder("a", 100);
+    model.bustTrade(foreignOrder, "t", 100, "");
+    assertTrading(0, 100);
+    model.omitReports(() -> model.fillOrder(isOwnFill ? ownOrder : foreignOrder, 40, ""));
+    skipNumber();
+    assertTrading(isOwnFill ? 40 : 0, isOwnFill ? 60 : 100);
+    assertEquals((isOwnFill ? 100 : 60) * PRICE, getLimit(otherBook).openBuyAmount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksForeignOrderWithClientIdOfRejectedOneInItsAccount(boolean isAcknowledged)
+      throws Exception {
+    session.orderHandler = _ -> model.endOrder(model.createOrder("a", otherBook, 5), "8", "");
+    gateway.submitOrder(new Order("a", otherBook, INSTRUMENT, 5, PRICE));
+    session.awaitProcessing();
+    ModelOrder order = model.createOrder("a", book, 100);
+    if (isAcknowledged) {
+      model.sendReport(order, "0", "");
+      assertTrading(0, 100);
+    }
+    model.fillOrder(order, 40, "");
+    assertTrading(40, 60);
+  }
+
+  @Test
+  void reservesPriceOfOrderWhoseFirstFillIsOnLaterDay() throws Exception {
+    ModelOrder order = model.createOrder("m", book, 100);
+    order.terms = "44=3|59=1";
+    model.sendReport(order, "0", "");
+    model.sendReport(order, "3", "39=3");
+    model.advanceDay();
+    model.fillOrder(order, 10, "44=|31=2");
+    assertTrading(10, 270);
+  }
+
   @Test
   void reservesOrderWithFirstClientIdOfReplacedOne() throws Exception {
     ModelOrder firstOrder = model.acceptOrder("m", book, 10);

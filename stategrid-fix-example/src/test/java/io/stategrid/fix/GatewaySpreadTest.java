@@ -83,6 +83,35 @@ class GatewaySpreadTest extends VenueModelFixture {
     assertTrading(41, 60);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "48=", "11=c|41=m", "442="})
+  void cancellationReleasesSpreadThatOnlyLegFillsReport(String overrides) throws Exception {
+    ModelOrder spread = createSpread("m", 100);
+    fillLegsOnly(spread, 40);
+    assertTrading(40, 60);
+    model.endOrder(spread, "4", overrides);
+    assertTrading(40, 0);
+  }
+
+  @Test
+  void legsAfterEndOfTheirSpreadReserveNothing() throws Exception {
+    ModelOrder spread = createSpread("m", 100);
+    String summary = model.fillOrder(spread, 40, "");
+    model.endOrder(spread, "4", "");
+    sendLegs(summary, "");
+    assertTrading(40, 0);
+  }
+
+  @Test
+  void reservesSpreadWithIdsOfPreviousDay() throws Exception {
+    ModelOrder spread = createSpread("m", 100);
+    sendLegs(model.fillOrder(spread, 100, ""), "");
+    model.advanceDay();
+    spread.filledQuantity = 0;
+    fillLegsOnly(spread, 40);
+    assertTrading(140, 60);
+  }
+
   @Test
   void booksLostLegsAfterSurplusLegs() throws Exception {
     fillLegsOnly(createSpread("m", 100), 100);

@@ -79,6 +79,26 @@ class BookUpgradeTest extends BookFixture {
     assertHeadroom(expectedHeadroom);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void storedBookKeepsCountingExposureAfterItsTradesExpire(int dayCount) {
+    storeTrade(TRADE_DATE + "/1", 100, false);
+    applyMark(1, 1);
+    book.advanceTime(Duration.ofDays(dayCount));
+    assertEquals(UNRECONCILED, reserveAmount(901));
+  }
+
+  @Test
+  void tickRevaluesOrderOfFirstRelease() {
+    storeOrderWithoutState("stored", -50, 10);
+    applyMark(20, 1);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    assertEquals(APPLIED, confirmBook(false));
+    assertOpenAmounts(0, 1000);
+    closeOrder("stored");
+    assertOpenAmounts(0, 0);
+  }
+
   @Test
   void counterOfLastReleaseNeedsNoOperator() {
     book.putRecord(BookValuation.TABLE, BookValuation.KEY, new BookValuation(0, false));

@@ -99,6 +99,24 @@ class MarkEffectTest extends BookFixture {
   }
 
   @Test
+  void bustAfterTickAtZeroSetsNoValidMark() {
+    applyMark(200, 1);
+    applyTrade("x", "", 10, 1);
+    applyMark(0, 2);
+    updateBook(MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 10, 1, "x", ""));
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("a", -1000, 1));
+    applyTrade("y", "", -2, 1);
+    assertEquals(-400, getExposure());
+  }
+
+  @Test
+  void amountCountsExposureOfOrderThatWasNeverOpen() {
+    applyMark(1, 1);
+    applyTrade("x", "a", 1000, 1);
+    assertEquals(LIMIT_EXCEEDED, reserveAmount(1));
+  }
+
+  @Test
   void keepsOrdersAtManyPricesApart() {
     updateBook(RiskModel.SET_LIMIT, new AmountArguments(100_000));
     applyMark(1, 1);

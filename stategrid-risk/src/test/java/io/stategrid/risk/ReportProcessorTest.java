@@ -322,6 +322,21 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
+  void valuesForeignOrderWithoutPriceAtExpiredMark() {
+    applyMark(2, 2);
+    book.advanceTime(Duration.ofDays(1));
+    applyReport(createReport(ReportType.STATUS, "foreign").setOrderPrice(0).build(), 0, 50);
+    assertOpenAmounts(300, 0);
+  }
+
+  @Test
+  void tradeWithoutTotalsIsBookedAndSuspends() {
+    assertSuspended(APPLIED, applyReport(createTrade("a", "1", 30)));
+    assertEquals(30, getQuantity(INSTRUMENT));
+    assertOpenAmounts(100, 0);
+  }
+
+  @Test
   void orderWithoutPriceIsValuedAtMarkOrHalts() {
     applyMark(2, 2);
     applyReport(createReport(ReportType.STATUS, "foreign").setOrderPrice(0).build(), 0, 50);

@@ -29,8 +29,11 @@ final class ReportedOrders {
       long quantityChange) {
     if (report.leg()) {
       SpreadLegs.addReport(context, order, report);
+      // A closed order lacks no leg, so this trade belongs to an unreported order with its ids.
+      boolean isUnexpected = report.type() == ReportType.TRADE && !OrderRows.isOpen(order);
       // No report says which other legs the venue amends with this one, or by how much.
-      return order.getInt(SIDE) != 0 && !(report.isAmendment() && quantityChange != 0);
+      boolean isAmended = report.isAmendment() && quantityChange != 0;
+      return order.getInt(SIDE) != 0 && !isUnexpected && !isAmended;
     }
     if (report.type() == ReportType.REJECTION) {
       return applyRejection(context, order);

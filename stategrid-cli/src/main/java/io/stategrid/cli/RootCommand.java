@@ -49,6 +49,7 @@ public abstract class RootCommand {
   /** Returns the parser and executor of the subcommands. */
   protected final CommandLine buildCommandLine() {
     return new CommandLine(this)
+        .setExpandAtFiles(false) // An order id or a reason may begin with '@'.
         .setUsageHelpWidth(100)
         .setExecutionExceptionHandler((error, command, _) -> printError(error, command));
   }

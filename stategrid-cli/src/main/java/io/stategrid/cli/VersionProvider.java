@@ -5,8 +5,11 @@ import java.io.InputStream;
 import java.util.Properties;
 import picocli.CommandLine.IVersionProvider;
 
-/** Prints the version that Maven has recorded in the jar. */
+/** Prints the release, and the artifacts' version that Maven has recorded in the jar. */
 final class VersionProvider implements IVersionProvider {
+  /** The first heading of CHANGELOG.md. */
+  private static final String RELEASE = "0.4";
+
   private static final String RESOURCE =
       "/META-INF/maven/io.stategrid/stategrid-cli/pom.properties";
 
@@ -19,8 +22,8 @@ final class VersionProvider implements IVersionProvider {
       }
     }
     return new String[] {
-      "stategrid %s (Java %s)"
-          .formatted(properties.getProperty("version", "unpackaged"), Runtime.version())
+      "stategrid %s (Maven version %s, Java %s)"
+          .formatted(RELEASE, properties.getProperty("version", "unpackaged"), Runtime.version())
     };
   }
 }

@@ -9,6 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,9 +28,14 @@ class MainTest {
   }
 
   @Test
-  void printsVersion() {
+  void printsNewestReleaseOfChangelog() throws IOException {
+    Matcher heading =
+        Pattern.compile("\n## ([\\d.]+)").matcher(Files.readString(Path.of("..", "CHANGELOG.md")));
+    assertTrue(heading.find());
     assertEquals(0, executeCommand("--version"));
-    assertTrue(console.toString().matches("stategrid \\S+ \\(Java 25.*\\)\\R"), console::toString);
+    assertTrue(
+        console.toString().matches("stategrid " + heading.group(1) + " \\(.*, Java 25.*\\)\\R"),
+        console::toString);
   }
 
   @ParameterizedTest

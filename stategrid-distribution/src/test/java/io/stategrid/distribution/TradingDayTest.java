@@ -64,7 +64,7 @@ class TradingDayTest {
   void printsItsVersion() throws IOException, InterruptedException {
     String output = runScript("./stategrid --version");
     assertTrue(
-        output.startsWith("stategrid " + System.getProperty("stategrid.version") + " "), output);
+        output.contains("(Maven version " + System.getProperty("stategrid.version") + ","), output);
   }
 
   @Test

@@ -198,7 +198,14 @@ class GatewayReportTest extends VenueModelFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"17=t", "17=t|32=20", "17=t|150=G|19=t|32=60", "150=G|19=absent", "32=9000000000000000000"})
+  @ValueSource(
+      strings = {
+        "17=t",
+        "17=t|32=20",
+        "17=t|150=G|19=t|32=60",
+        "150=G|19=absent",
+        "32=9000000000000000000"
+      })
   void refusesOrdersAfterExecutionThatCannotBeBooked(String overrides) throws Exception {
     model.fillOrder(order, 30, "17=t");
     model.fillOrder(order, 30, overrides);

@@ -17,6 +17,8 @@ public final class LimitChange {
 
   static final long UNCHANGED = -1;
 
+  private static final int MAX_POSITION_LIMIT_COUNT = 1000;
+
   final Map<Long, Long> maxQuantitiesByInstrument = new LinkedHashMap<>();
   final List<Long> addedBooks = new ArrayList<>();
   final List<Long> removedBooks = new ArrayList<>();
@@ -85,6 +87,35 @@ public final class LimitChange {
   public LimitChange removeBooks(Collection<Long> books) {
     removedBooks.addAll(books);
     return this;
+  }
+
+  /** Throws an IllegalArgumentException unless a scope of {@code kind} can take this change. */
+  public void checkScopeKind(RiskScope.Kind kind) {
+    if (kind == RiskScope.Kind.BOOK) {
+      if (!addedBooks.isEmpty() || !removedBooks.isEmpty()) {
+        throw new IllegalArgumentException("only a desk or the firm has books, not a book");
+      }
+      checkCount("positionLimitCount", maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
+      return;
+    }
+    if (maxOrderAmount != UNCHANGED
+        || collarBasisPoints != UNCHANGED
+        || !maxQuantitiesByInstrument.isEmpty()) {
+      throw new IllegalArgumentException(
+          "only a book has a largest order, a collar or a position limit, not a desk or the firm");
+    }
+    checkCount(
+        "bookCount", addedBooks.size() + removedBooks.size(), HierarchyRows.MAX_CHANGED_BOOK_COUNT);
+    if (!removedBooks.isEmpty() && !addedBooks.isEmpty()) {
+      throw new IllegalArgumentException("add and remove books in separate changes");
+    }
+  }
+
+  private static void checkCount(String name, int count, int maxCount) {
+    if (count > maxCount) {
+      throw new IllegalArgumentException(
+          "%s=%d must be at most %d in one change".formatted(name, count, maxCount));
+    }
   }
 
   static long selectValue(long newValue, long storedValue) {

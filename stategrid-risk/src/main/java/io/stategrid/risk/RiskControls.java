@@ -2,7 +2,6 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.GridCalls.callProcessor;
 import static io.stategrid.risk.LimitChange.NO_LIMIT;
-import static io.stategrid.risk.LimitChange.UNCHANGED;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
@@ -40,7 +39,6 @@ public final class RiskControls {
   /** The table that {@link #forEachControlledBook} needs in its scan. */
   public static final Table<?> CONTROL_TABLE = BookControls.TABLE;
 
-  private static final int MAX_POSITION_LIMIT_COUNT = 1000;
   private static final int MAX_CONCURRENT_UPDATE_COUNT = 32;
 
   private final Grid grid;
@@ -56,6 +54,7 @@ public final class RiskControls {
    *     that the kind of scope does not have
    */
   public void changeLimits(RiskScope scope, LimitChange change) {
+    change.checkScopeKind(scope.kind());
     if (scope.kind() == RiskScope.Kind.BOOK) {
       changeBook(scope, change);
     } else {
@@ -258,11 +257,6 @@ public final class RiskControls {
   }
 
   private void changeBook(RiskScope book, LimitChange change) {
-    if (!change.addedBooks.isEmpty() || !change.removedBooks.isEmpty()) {
-      throw new IllegalArgumentException("only a desk or the firm has books, not " + book);
-    }
-    checkCount(
-        "positionLimitCount", change.maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
     List<Long> pairs =
         change.maxQuantitiesByInstrument.entrySet().stream()
             .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
@@ -280,19 +274,6 @@ public final class RiskControls {
   }
 
   private void changeParent(RiskScope parent, LimitChange change) {
-    if (change.maxOrderAmount != UNCHANGED
-        || change.collarBasisPoints != UNCHANGED
-        || !change.maxQuantitiesByInstrument.isEmpty()) {
-      throw new IllegalArgumentException(
-          "only a book has a largest order, a collar or a position limit, not " + parent);
-    }
-    checkCount(
-        "bookCount",
-        change.addedBooks.size() + change.removedBooks.size(),
-        HierarchyRows.MAX_CHANGED_BOOK_COUNT);
-    if (!change.removedBooks.isEmpty() && !change.addedBooks.isEmpty()) {
-      throw new IllegalArgumentException("add and remove books in separate changes");
-    }
     // A book refuses orders until it is listed, so none changes unless all can.
     mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.POSSIBLE));
     mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.REQUIRED));
@@ -338,13 +319,6 @@ public final class RiskControls {
     GridCalls.readRows(grid, scope, limits);
     checkStatus(scope, limits.exists() ? RiskStatus.APPLIED : RiskStatus.UNKNOWN_DESK);
     return new Hierarchy.Parent(scope, limits.get(), List.of());
-  }
-
-  private static void checkCount(String name, int count, int maxCount) {
-    if (count > maxCount) {
-      throw new IllegalArgumentException(
-          "%s=%d must be at most %d in one change".formatted(name, count, maxCount));
-    }
   }
 
   private void checkStatus(RiskScope scope, RiskStatus status) {

@@ -53,7 +53,11 @@ abstract class ClusterCommand implements Callable<Integer> {
   }
 
   Duration getTimeout() {
-    return SettingParser.parseDuration("--timeout", timeoutText);
+    Duration timeout = SettingParser.parseDuration("--timeout", timeoutText);
+    if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(Duration.ofDays(1)) > 0) {
+      throw SettingParser.createError("--timeout", timeoutText, "be between 1ms and 24h");
+    }
+    return timeout;
   }
 
   ClusterConnection openConnection() throws IOException {

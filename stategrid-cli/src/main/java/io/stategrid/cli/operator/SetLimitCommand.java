@@ -87,6 +87,8 @@ public final class SetLimitCommand extends ControlCommand {
     if ((createsBook || detachesBook) && book == null) {
       throw new IllegalArgumentException("--create and --detach need --book");
     }
+    // Before any name or book is created.
+    change.checkScopeKind(book != null ? RiskScope.Kind.BOOK : RiskScope.Kind.DESK);
     RiskScope scope;
     if (createsBook && book != null) {
       scope = createBook(session, book);

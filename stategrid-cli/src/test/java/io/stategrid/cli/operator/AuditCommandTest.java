@@ -22,6 +22,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,14 @@ class AuditCommandTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void createsPrivateDirectoryAndRefusesFile() throws IOException {
+    cluster.runCommand("audit", archive, "--once").assertMatches(0);
+    assertEquals(
+        "rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(archive)));
+    cluster.runCommand("audit", archive.resolve("lock")).assertMatches(2, "is not a directory");
   }
 
   @Test

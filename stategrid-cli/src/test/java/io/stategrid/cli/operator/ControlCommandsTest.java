@@ -168,12 +168,22 @@ class ControlCommandsTest {
   }
 
   @Test
+  void argumentWithAtSignReadsNoFile(@TempDir Path directory) throws IOException {
+    String reason = "@" + Files.writeString(directory.resolve("reason"), "content");
+    cluster.runCommand("halt", "--firm", "--reason", reason).assertMatches(0, reason);
+  }
+
+  @Test
   void refusesBadInput() {
     runCommand("halt --desk Equity --reason x").assertMatches(2, "Equity");
     runCommand("halt --book 77 --reason x").assertMatches(2, "book=77 has no limit");
     runCommand("halt --reason x").assertMatches(2, "--firm");
     runCommand("set-limit --firm --net 1,000").assertMatches(2, "no thousands separators");
     runCommand("set-limit --firm --collar 1").assertMatches(2, "only a book");
+    runCommand("set-limit --book NEW --create --net 5 --add-books EQ-1")
+        .assertMatches(2, "only a desk");
+    runCommand("limits --book NEW").assertMatches(2, "not a registered name");
+    runCommand("halt --firm --reason x --timeout 0s").assertMatches(2, "--timeout=0s");
     runCommand("orders --book 77").assertMatches(2, "book=77");
     assertEquals(RiskStatus.APPLIED, reserveOrder("a", "1", "100"));
   }

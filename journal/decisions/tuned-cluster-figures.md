@@ -107,6 +107,6 @@ No run had a violation. One run each, at commit `e49b710` or earlier.
 
 The restart and the join are bound by the processor: four new JVMs share four cores with their compilers.
 
-The [acceptance test](../../docs/internals/acceptance.md#result-on-6-vms) adds network partitions and power losses on 6 VMs.
+The [acceptance test](earlier-figures.md#the-acceptance-test-on-6-vms) adds network partitions and power losses on 6 VMs.
 
 [`journal/decisions/real-machines.md`](real-machines.md) has every run and the defects that they found.

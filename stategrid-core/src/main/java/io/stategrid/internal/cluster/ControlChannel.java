@@ -76,7 +76,7 @@ final class ControlChannel {
   static final int MAX_VALUE_LENGTH =
       (FragmentedMessage.MAX_FRAGMENT_COUNT - 2) * FragmentedMessage.FRAGMENT_LENGTH;
 
-  private static final int FORMAT_VERSION = 11;
+  private static final int FORMAT_VERSION = 12;
   private static final List<MessageType> TYPES = List.of(MessageType.values());
   private static final int MAX_FRAME_LENGTH = Transport.MAX_MESSAGE_LENGTH - 100;
 

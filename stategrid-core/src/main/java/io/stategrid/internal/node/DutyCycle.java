@@ -184,6 +184,7 @@ final class DutyCycle implements Schedule {
     hostCopy.setMemoryFull(rowMemoryMonitor.isProcessFull());
     runner.getQuarantine().doWork();
     transport.setRelayRequired(hostCopy.isHostWriter());
+    transport.setBypassRequested(partitions.hasAssignment());
     partitions.doWork(true);
     transport.flush();
     listeners.doWork();

@@ -108,7 +108,7 @@ final class Dispatcher implements RingReader.RecordHandler {
       countDrop();
     } else if (type == SiblingRings.OUTBOUND_MESSAGE) {
       context.counters().countRoutedMessage(buffer, 0);
-      outbox.routeFrame(link.host, FrameBuffer.ROUTED, sourceId, targetId, buffer, 0, length);
+      outbox.routeMessage(link.host, link, sourceId, buffer, 0, length);
     } else {
       outbox.routeBroadcast(link.host, sourceId, buffer, 0, length);
     }

@@ -93,7 +93,7 @@ final class HostProber {
     sendProbe(member, PacketFormat.REPLY_REQUESTED);
   }
 
-  private void sendProbe(Link member, int flags) {
+  void sendProbe(Link member, int flags) {
     counters.increment(Counter.PROBES_SENT);
     writer.sendPacket(member, flags);
   }

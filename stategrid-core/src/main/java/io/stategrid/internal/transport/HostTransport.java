@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One process per host, chosen by {@link RelayElection}, exchanges packets with the neighbours
  * of a {@link HostLayout}. Their heads carry the heartbeats that {@link Router} needs and the
- * samples of {@link ClockBounds}. The reasons are in journal/decisions/transport.md.
+ * samples of {@link ClockBounds}. An owner may use the {@link RelayBypass}. The reasons are in journal/decisions/transport.md.
  */
 public final class HostTransport implements Transport {
   /** A longer sample comes from a pause of either side, and must not stretch every retry timer. */
@@ -46,6 +46,7 @@ public final class HostTransport implements Transport {
   private final HostStateExchange hostStates;
   private final Outbox outbox;
   private final HostProber prober;
+  private final RelayBypass bypass;
   private final DetourClockExchange detourClocks;
   private final AddressSender addressSender;
   private final Dispatcher dispatcher;
@@ -94,8 +95,9 @@ public final class HostTransport implements Transport {
     election = new RelayElection(memberId, rings, pollTimeNs);
     hostStates = new HostStateExchange(peers, rings);
     PacketWriter writer = new PacketWriter(context, election, router);
-    outbox = new Outbox(context, router, writer);
     prober = new HostProber(peers, router, writer, counters);
+    bypass = new RelayBypass(peers, router, election, prober, counters);
+    outbox = new Outbox(context, router, writer, bypass);
     addressSender = new AddressSender(context, writer);
     detourClocks = new DetourClockExchange(context, peers, router, outbox);
     dispatcher = new Dispatcher(context, peers, rings, outbox, hostStates, detourClocks);
@@ -113,7 +115,7 @@ public final class HostTransport implements Transport {
     dispatcher.setStreamDemand(demand);
   }
 
-  /** Excludes the messages whose first byte is one of {@code types} from the routed count. */
+  /** Excludes the messages whose first byte is one of {@code types} from the routed count and the bypass. */
   public void setPeriodicTypes(IntPredicate types) {
     context.counters().setPeriodicTypes(types);
   }
@@ -124,6 +126,11 @@ public final class HostTransport implements Transport {
    */
   public void setRelayRequired(boolean isRequired) {
     election.setRequired(isRequired);
+  }
+
+  /** Lets this member use the {@link RelayBypass}; true where replicas are held. */
+  public void setBypassRequested(boolean isRequested) {
+    bypass.setRequested(isRequested);
   }
 
   /** Declares that {@code idleNs} of the time since the last poll was a planned sleep. */
@@ -141,7 +148,9 @@ public final class HostTransport implements Transport {
     if (link.host == null) {
       rings.write(SiblingRings.LOCAL_MESSAGE, memberId, targetId, buffer, offset, length);
     } else if (election.isRelay()) {
-      outbox.routeFrame(link.host, FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
+      outbox.routeMessage(link.host, link, memberId, buffer, offset, length);
+    } else if (bypass.isUsedFor(buffer, offset)) {
+      outbox.addFrame(link.host.getRelay(), FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
     } else {
       writeToRelay(SiblingRings.OUTBOUND_MESSAGE, targetId, buffer, offset, length);
     }
@@ -158,6 +167,8 @@ public final class HostTransport implements Transport {
       writeToRelay(SiblingRings.LOCAL_BROADCAST, memberId, buffer, offset, length);
     } else if (election.isRelay()) {
       outbox.routeBroadcast(link.host, memberId, buffer, offset, length);
+    } else if (bypass.isUsedFor(buffer, offset)) {
+      sendToHost(link.host.getRelay().peer.memberId(), buffer, offset, length);
     } else {
       writeToRelay(SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
     }
@@ -199,6 +210,10 @@ public final class HostTransport implements Transport {
     if (election.isRelay()) {
       rings.write(SiblingRings.LOCAL_BROADCAST, memberId, 0, buffer, offset, length);
       outbox.addBroadcast(memberId, buffer, offset, length);
+    } else if (bypass.isUsedFor(buffer, offset)) {
+      context.counters().increment(Counter.RELAY_BYPASSES);
+      writeToRelay(SiblingRings.LOCAL_BROADCAST, memberId, buffer, offset, length);
+      outbox.addDirectBroadcast(memberId, buffer, offset, length);
     } else {
       writeToRelay(SiblingRings.OUTBOUND_BROADCAST, memberId, buffer, offset, length);
     }
@@ -228,6 +243,7 @@ public final class HostTransport implements Transport {
     if (election.electRelay(pollTimeNs)) {
       takeOverRelay();
     }
+    bypass.updateState(pollTimeNs);
     dispatcher.setHandler(handler);
     isPolling = true;
     try {
@@ -263,6 +279,8 @@ public final class HostTransport implements Transport {
       prober.sendHeartbeats(pollTimeNs);
       hostStates.publishIfDue(pollTimeNs);
     }
+    rings.setOnlyDirectRoutes(election.isRelay() && election.isConnected() && router.hasOnlyDirectRoutes());
+    bypass.sendProbesIfDue();
     if (election.isRelay() || !election.isConnected()) {
       prober.sendProbes(pollTimeNs);
     }

@@ -15,6 +15,12 @@ final class Link {
   /** Whether this link is in the {@link Outbox}'s list for the next flush. */
   boolean isQueued;
 
+  /** When this member last answered a {@link PacketFormat#REPLY_REQUESTED}. */
+  long lastReplyNs = Long.MIN_VALUE;
+
+  /** When a broadcast last came from this member's socket, although it was not its host's relay. */
+  long lastBypassNs = Long.MIN_VALUE;
+
   Link(Peer peer, @Nullable RemoteHost host, FrameBuffer frames, LinkMeter meter) {
     this.peer = peer;
     this.host = host;

@@ -15,10 +15,12 @@ final class Outbox {
   private final TransportCounters counters;
   private final Router router;
   private final PacketWriter writer;
+  private final RelayBypass bypass;
   private int rotation;
   private boolean hasLocalBroadcast;
 
-  Outbox(TransportContext context, Router router, PacketWriter writer) {
+  Outbox(TransportContext context, Router router, PacketWriter writer, RelayBypass bypass) {
+    this.bypass = bypass;
     this.endpoint = context.endpoint();
     this.counters = context.counters();
     this.router = router;
@@ -51,6 +53,22 @@ final class Outbox {
       counters.increment(Counter.MESSAGES_REROUTED);
     }
     addFrame(host.nextHop.getRelay(), kind, source, target, buffer, offset, length);
+  }
+
+  /** Sends a message of the local host to {@code target}, a member of {@code host}. */
+  void routeMessage(RemoteHost host, Link target, long source, DirectBuffer buffer, int offset, int length) {
+    long targetId = target.peer.memberId();
+    if (bypass.isUsedBy(target, buffer, offset)) {
+      addFrame(target, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);
+    } else {
+      routeFrame(host, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);
+    }
+  }
+
+  /** Sends a broadcast to all other hosts without any detour. They must form a single column. */
+  void addDirectBroadcast(long source, DirectBuffer buffer, int offset, int length) {
+    addColumnBroadcast(source, buffer, offset, length);
+    hasLocalBroadcast = true;
   }
 
   /** Sends a broadcast of the local host to all other hosts. */

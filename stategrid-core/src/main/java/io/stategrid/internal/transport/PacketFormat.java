@@ -33,7 +33,7 @@ import java.util.zip.CRC32C;
  */
 final class PacketFormat {
   static final short MAGIC = 0x4753;
-  static final byte VERSION = 11;
+  static final byte VERSION = 12;
   static final byte KIND_CHECKSUMMED = 0;
   static final byte KIND_ENCRYPTED = 1;
 
@@ -89,6 +89,9 @@ final class PacketFormat {
 
   /** The source has recently missed many packets from the target's host. */
   static final int INBOUND_LOSS = 256;
+
+  /** Answers a {@link #REPLY_REQUESTED} packet. */
+  static final int REPLY = 512;
 
   static final int MAX_UNREACHABLE_COUNT = 64;
 

@@ -108,6 +108,11 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
         && host != null
         && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
       observeHead(host, link.meter, packet, flags, nowNs);
+      if ((flags & PacketFormat.REPLY) != 0) {
+        link.lastReplyNs = nowNs;
+      } else if ((flags & PacketFormat.FROM_RELAY) == 0 && packet.getLong(PacketFormat.BODY_SEQUENCE_OFFSET) != 0) {
+        link.lastBypassNs = nowNs;
+      }
       if ((flags & PacketFormat.HAS_PACKET_COUNTS) != 0) {
         measureLink(host, link.meter, packet, length, nowNs);
       }

@@ -89,7 +89,7 @@ final class PacketWriter {
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
         receiveTimeNs);
-    transmit(address, memberId, 0, host, null, noFrames, noFrames);
+    transmit(address, memberId, PacketFormat.REPLY, host, null, noFrames, noFrames);
   }
 
   private void writeAddressId(long addressId) {

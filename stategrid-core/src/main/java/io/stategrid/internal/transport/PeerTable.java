@@ -49,6 +49,10 @@ final class PeerTable {
       FrameBuffer frames =
           oldLink != null ? oldLink.frames : new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
       Link link = new Link(peer, host, frames, oldLink != null ? oldLink.meter : new LinkMeter());
+      if (oldLink != null) {
+        link.lastReplyNs = oldLink.lastReplyNs;
+        link.lastBypassNs = oldLink.lastBypassNs;
+      }
       linksByMemberId.put(peer.memberId(), link);
       if (host != null) {
         host.members.add(link);

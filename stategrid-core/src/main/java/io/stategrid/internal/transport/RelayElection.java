@@ -51,6 +51,7 @@ final class RelayElection {
   private boolean isBlocked;
   private boolean isRequired;
   private boolean isRelayLoaded;
+  private boolean hasRelayOnlyDirectRoutes;
 
   RelayElection(long memberId, SiblingRings rings, long nowNs) {
     this.memberId = memberId;
@@ -75,6 +76,11 @@ final class RelayElection {
   /** Returns whether the relay is a sibling that sends only on its ticks. */
   boolean isRelayLoaded() {
     return isRelayLoaded;
+  }
+
+  /** Returns whether the relay is a sibling that reaches every host in one hop. */
+  boolean hasRelayOnlyDirectRoutes() {
+    return hasRelayOnlyDirectRoutes;
   }
 
   /** Returns false from when this process, as the relay, heard no other host until it hears one. */
@@ -153,6 +159,7 @@ final class RelayElection {
     } while (relay != null && rings.detectEnd(relay, nowNs));
     relayMemberId = relay == null ? memberId : relay.memberId;
     isRelayLoaded = relay != null && relay.isLoaded();
+    hasRelayOnlyDirectRoutes = relay != null && relay.hasOnlyDirectRoutes();
     if (!wasRelay) {
       lastConnectedNs = nowNs;
     }

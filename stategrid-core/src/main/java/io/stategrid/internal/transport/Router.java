@@ -99,6 +99,11 @@ final class Router {
     return needsDetour;
   }
 
+  /** Returns whether every host is reachable, and in one hop. */
+  boolean hasOnlyDirectRoutes() {
+    return rowHosts.isEmpty() && reroutedHosts.isEmpty() && unreachableNeighbours.isEmpty();
+  }
+
   /** Returns whether the link to {@code host} is down, while its next hop reaches it. */
   boolean isReachedOnlyByDetour(RemoteHost host) {
     return !host.health.isReachable() && canReach(host.nextHop, host, true);

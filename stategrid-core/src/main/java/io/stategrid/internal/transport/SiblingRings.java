@@ -17,7 +17,8 @@ import org.agrona.DirectBuffer;
  * sleep in its heartbeat, it is woken by an empty datagram, once for each sleep.
  *
  * <pre>
- * heartbeat status: bits 0 to 6 RelayElection, bit 7 isLoaded, bits 8 to 30 sleepNumber (0 = awake)
+ * heartbeat status: bits 0 to 5 RelayElection, bit 6 hasOnlyDirectRoutes, bit 7 isLoaded,
+ *                   bits 8 to 30 sleepNumber (0 = awake)
  * </pre>
  */
 final class SiblingRings {
@@ -42,6 +43,7 @@ final class SiblingRings {
   /** Added to the type of a broadcast that only the readers of the change stream need. */
   static final int STREAM_FLAG = 8;
 
+  private static final int DIRECT_ROUTES = 1 << 6;
   private static final int LOADED = 1 << 7;
   private static final int SLEEP_NUMBER_SHIFT = 8;
   private static final int MAX_SLEEP_NUMBER = Integer.MAX_VALUE >> SLEEP_NUMBER_SHIFT;
@@ -71,7 +73,11 @@ final class SiblingRings {
     }
 
     int getRelayStatus() {
-      return reader.getStatus() & (LOADED - 1);
+      return reader.getStatus() & (DIRECT_ROUTES - 1);
+    }
+
+    boolean hasOnlyDirectRoutes() {
+      return (reader.getStatus() & DIRECT_ROUTES) != 0;
     }
 
     boolean isLive(long nowNs) {
@@ -93,6 +99,7 @@ final class SiblingRings {
   private boolean hadBacklog;
   private boolean hasNewRecords;
   private boolean isLoaded;
+  private boolean hasOnlyDirectRoutes;
   private long polledMemberId;
   private long heartbeatDeadlineNs;
   private int status;
@@ -220,9 +227,14 @@ final class SiblingRings {
     this.isLoaded = isLoaded;
   }
 
+  /** Sets whether the next heartbeats say that this member is a relay that needs no detour. */
+  void setOnlyDirectRoutes(boolean hasOnlyDirectRoutes) {
+    this.hasOnlyDirectRoutes = hasOnlyDirectRoutes;
+  }
+
   void writeHeartbeat(long deadlineNs, int relayStatus) {
     heartbeatDeadlineNs = deadlineNs;
-    status = relayStatus | (isLoaded ? LOADED : 0);
+    status = relayStatus | (isLoaded ? LOADED : 0) | (hasOnlyDirectRoutes ? DIRECT_ROUTES : 0);
     writer.writeHeartbeat(deadlineNs, status);
   }
 

@@ -21,6 +21,7 @@ final class TransportCounters {
     MESSAGES_ROUTED,
     MESSAGES_FORWARDED,
     MESSAGES_REROUTED,
+    RELAY_BYPASSES,
     MESSAGES_DROPPED,
     MALFORMED_PACKETS,
     FOREIGN_PACKETS,
@@ -54,7 +55,12 @@ final class TransportCounters {
 
   /** Counts the routed message at {@code offset}, unless an idle cluster sends its type too. */
   void countRoutedMessage(DirectBuffer buffer, int offset) {
-    add(Counter.MESSAGES_ROUTED, periodicTypes.test(buffer.getByte(offset)) ? 0 : 1);
+    add(Counter.MESSAGES_ROUTED, isPeriodicMessage(buffer, offset) ? 0 : 1);
+  }
+
+  /** Returns whether an idle cluster routes messages of the type at {@code offset} too. */
+  boolean isPeriodicMessage(DirectBuffer buffer, int offset) {
+    return periodicTypes.test(buffer.getByte(offset));
   }
 
   void increment(Counter counter) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One process per host, chosen by {@link RelayElection}, exchanges packets with the neighbours
  * of a {@link HostLayout}. Their heads carry the heartbeats that {@link Router} needs and the
- * samples of {@link ClockBounds}. An owner may use the {@link RelayBypass}. The reasons are in journal/decisions/transport.md.
+ * samples of {@link ClockBounds}. An owner may use the {@link RelayBypass}. The reasons are in
+ * journal/decisions/transport.md.
  */
 public final class HostTransport implements Transport {
   /** A longer sample comes from a pause of either side, and must not stretch every retry timer. */
@@ -115,7 +116,10 @@ public final class HostTransport implements Transport {
     dispatcher.setStreamDemand(demand);
   }
 
-  /** Excludes the messages whose first byte is one of {@code types} from the routed count and the bypass. */
+  /**
+   * Excludes the messages whose first byte is one of {@code types} from the routed count and the
+   * bypass.
+   */
   public void setPeriodicTypes(IntPredicate types) {
     context.counters().setPeriodicTypes(types);
   }
@@ -150,7 +154,8 @@ public final class HostTransport implements Transport {
     } else if (election.isRelay()) {
       outbox.routeMessage(link.host, link, memberId, buffer, offset, length);
     } else if (bypass.isUsedFor(buffer, offset)) {
-      outbox.addFrame(link.host.getRelay(), FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
+      outbox.addFrame(
+          link.host.getRelay(), FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
     } else {
       writeToRelay(SiblingRings.OUTBOUND_MESSAGE, targetId, buffer, offset, length);
     }
@@ -279,7 +284,8 @@ public final class HostTransport implements Transport {
       prober.sendHeartbeats(pollTimeNs);
       hostStates.publishIfDue(pollTimeNs);
     }
-    rings.setOnlyDirectRoutes(election.isRelay() && election.isConnected() && router.hasOnlyDirectRoutes());
+    rings.setOnlyDirectRoutes(
+        election.isRelay() && election.isConnected() && router.hasOnlyDirectRoutes());
     bypass.sendProbesIfDue();
     if (election.isRelay() || !election.isConnected()) {
       prober.sendProbes(pollTimeNs);

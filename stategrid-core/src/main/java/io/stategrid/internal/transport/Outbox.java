@@ -56,7 +56,8 @@ final class Outbox {
   }
 
   /** Sends a message of the local host to {@code target}, a member of {@code host}. */
-  void routeMessage(RemoteHost host, Link target, long source, DirectBuffer buffer, int offset, int length) {
+  void routeMessage(
+      RemoteHost host, Link target, long source, DirectBuffer buffer, int offset, int length) {
     long targetId = target.peer.memberId();
     if (bypass.isUsedBy(target, buffer, offset)) {
       addFrame(target, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);

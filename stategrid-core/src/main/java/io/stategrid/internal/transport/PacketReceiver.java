@@ -110,7 +110,8 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
       observeHead(host, link.meter, packet, flags, nowNs);
       if ((flags & PacketFormat.REPLY) != 0) {
         link.lastReplyNs = nowNs;
-      } else if ((flags & PacketFormat.FROM_RELAY) == 0 && packet.getLong(PacketFormat.BODY_SEQUENCE_OFFSET) != 0) {
+      } else if ((flags & PacketFormat.FROM_RELAY) == 0
+          && packet.getLong(PacketFormat.BODY_SEQUENCE_OFFSET) != 0) {
         link.lastBypassNs = nowNs;
       }
       if ((flags & PacketFormat.HAS_PACKET_COUNTS) != 0) {

@@ -15,6 +15,7 @@ import io.stategrid.internal.store.RowData;
 /** A {@link FieldAccessor} as the application sees it: behind an {@link AccessGuard}. */
 public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permits RowBuffer {
   final FieldAccessor<T> accessor;
+  private final RowData data;
 
   /** Creates a present value whose components are all zero or empty. */
   public ValueBuffer(Schema<T> schema) {
@@ -24,6 +25,7 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
   ValueBuffer(FieldAccessor<T> accessor, boolean isBorrowed) {
     super(isBorrowed);
     this.accessor = accessor;
+    data = accessor.getData();
   }
 
   /** Returns the buffer behind {@code value}. Throws if a processor's call has received it. */
@@ -36,7 +38,7 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   /** Returns the content, without any guard. */
   public final RowData getData() {
-    return accessor.getData();
+    return data;
   }
 
   public final Schema<T> getSchema() {
@@ -72,7 +74,6 @@ public sealed class ValueBuffer<T> extends AccessGuard implements Value<T> permi
 
   /** Returns whether a present value has a component, beyond the schema's, that is not zero. */
   public final boolean hasUnknownContent() {
-    RowData data = getData();
     for (int offset = accessor.findKnownLength(); offset < data.getValueLength(); offset++) {
       if (data.getValueBytes()[offset] != 0) {
         return true;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prefetcher {
   /** The number of adjacent lines that {@link #prefetchLines} covers. */
-  static final int LINE_COUNT = 8;
+  public static final int LINE_COUNT = 8;
 
   /** The later lines are rarely used, so they must not evict others from the second-level cache. */
   private static final int TEMPORAL_LINE_COUNT = 3;
@@ -59,6 +59,11 @@ public final class Prefetcher {
       throw Libc.wrapFailure("prefetch", cause);
     }
     return 0;
+  }
+
+  /** Does the same without another address. */
+  public static long prefetchLines(long address) {
+    return prefetchLines(address, address);
   }
 
   /**

@@ -93,8 +93,9 @@ public final class LocalReader {
     Installation installed = installation;
     if (installed != null) {
       locateRow(installed.copy, routingKey, data);
-      prefetchRow(installed.copy, data); // The clock and the proof overlap the slot's cache miss.
+      // The clock waits for all earlier loads. After it, the proof overlaps the slot's cache miss.
       long nowNs = clock.getTimeNs();
+      prefetchRow(installed.copy, data);
       if (readRows(installed, nowNs, STARTS_NOW, routingKey, data, NO_ROWS, 0, 0)) {
         return getStatus(data);
       }
@@ -130,10 +131,10 @@ public final class LocalReader {
     for (Row<?> row : rows) {
       locateRow(installed.copy, routingKey, getData(row));
     }
+    long nowNs = clock.getTimeNs();
     for (Row<?> row : rows) {
       prefetchRow(installed.copy, getData(row));
     }
-    long nowNs = clock.getTimeNs();
     if (!readRows(installed, nowNs, startNs, routingKey, getData(rows[0]), rows, 1, rows.length)) {
       return ReadStatus.STALE;
     }

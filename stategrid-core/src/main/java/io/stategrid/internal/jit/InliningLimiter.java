@@ -42,7 +42,7 @@ public final class InliningLimiter {
               + "|log/(Change(Batch|Decompressor)|CompressionState)"
               + "|copy/(LocalReader|BatchReader|MappedCopy|CopyLayout|MinimumReadTimes|PartitionView)"
               + "|node/(EmbeddedGrid|LocalReads)|catalog/DeclarationGate|caller/GuardedThread"
-              + "|protocol/(Partitioner|TableFilter)|platform/(RawMonotonicClock|Prefetcher|KernelClocks))");
+              + "|protocol/(Partitioner|TableFilter)|platform/(RawMonotonicClock|KernelClocks))");
 
   private InliningLimiter() {}
 

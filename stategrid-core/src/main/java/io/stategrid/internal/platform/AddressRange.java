@@ -11,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import org.agrona.BitUtil;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A reserved range of readable, zero-filled virtual memory, over which files can be mapped. It is
@@ -29,7 +28,6 @@ final class AddressRange {
   static final int MADV_POPULATE_WRITE = 23;
   static final int MADV_COLLAPSE = 25;
 
-  private static final int PROT_READ_EXECUTE = 0x5;
   private static final int MADV_DONTDUMP = 16;
   private static final int MADV_DODUMP = 17;
   private static final int MAP_SHARED = 0x1;
@@ -79,23 +77,6 @@ final class AddressRange {
             .reinterpret(reservedLength, Arena.ofAuto(), _ -> unmapMemory(start, reservedLength));
     address = BitUtil.align(start, HUGE_PAGE_LENGTH);
     adviseRange(start - address, reservedLength, MADV_DONTDUMP);
-  }
-
-  /**
-   * Maps a read-only, executable copy of {@code code} until the process ends. Returns its address,
-   * or 0 if the kernel refuses that.
-   */
-  static long mapCode(byte[] code) {
-    long start = mapMemory(0, code.length, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
-    if (start == MAP_FAILED) {
-      return 0;
-    }
-    new UnsafeBuffer(start, code.length).putBytes(0, code);
-    if (protectMemory(start, code.length, PROT_READ_EXECUTE)) {
-      return start;
-    }
-    unmapMemory(start, code.length);
-    return 0;
   }
 
   /** Returns the first address, which is aligned to a huge page. */

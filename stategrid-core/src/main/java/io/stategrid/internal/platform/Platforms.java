@@ -29,7 +29,6 @@ public final class Platforms {
   public static Platform openNative(GridConfig config) {
     requireSupportedRuntime();
     JitPreparation.startThread();
-    Prefetcher.linkNativeCall();
     if (config.getBindAddress().getPort() == 0) {
       throw new GridException(
           "bind_address must have a fixed port, not 0, so that other members can reach it");

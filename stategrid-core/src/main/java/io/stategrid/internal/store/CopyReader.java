@@ -6,7 +6,6 @@ import io.stategrid.internal.platform.HostMappings;
 import io.stategrid.internal.platform.Mapping;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.PreemptionPoint;
-import io.stategrid.internal.platform.Prefetcher;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,10 +144,12 @@ public final class CopyReader implements AutoCloseable {
   /** Starts to load the slot and the queue of a {@link #locateRow}. It affects no result. */
   public void prefetchLocatedRow(RowData row) {
     PoolMemory pool = memory;
+    long slot = pool.getAddress(row.homeSlotOffset);
     row.consumeWord(
-        Prefetcher.prefetchLines(
-            pool.getAddress(row.homeSlotOffset),
-            PartitionRoot.getQueue(pool.getAddress(row.root))));
+        (row.slotReaderId == 0
+                ? Segment.loadHomeLines(slot)
+                : Slot.loadLines(slot, Segment.getStride(row.segment)))
+            + UnsafeApi.getLong(PartitionRoot.getQueue(pool.getAddress(row.root))));
     Reference.reachabilityFence(this);
   }
 

@@ -131,7 +131,7 @@ final class Overlay {
       long sum = 0;
       for (int index = startIndex; index < endIndex; index++) {
         if (dueTimesNs[index] <= timeNs) {
-          sum += ring.prefetchGroupLines(firstLinks[index]); // The misses of all queues overlap.
+          sum += ring.loadGroupLines(firstLinks[index]); // The misses of all queues overlap.
         }
       }
       appendedKey.consumeWord(sum);

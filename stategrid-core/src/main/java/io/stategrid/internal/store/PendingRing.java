@@ -6,7 +6,6 @@ import static org.agrona.UnsafeApi.getLongAcquire;
 import static org.agrona.UnsafeApi.putLong;
 import static org.agrona.UnsafeApi.putLongRelease;
 
-import io.stategrid.internal.platform.Prefetcher;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.agrona.BitUtil;
@@ -72,13 +71,15 @@ final class PendingRing extends RecordRing {
   }
 
   /**
-   * Prefetches the cache lines from a group on, which usually hold its records and the next group.
-   * The caller must use the result. Writer thread only.
+   * Loads the cache lines from a group on, which usually hold its records and the next group. The
+   * caller must use the result. Writer thread only.
    */
-  long prefetchGroupLines(long link) {
+  long loadGroupLines(long link) {
     long group = getOwnRecord(link);
-    return Prefetcher.prefetchLines(group)
-        + Prefetcher.prefetchLines(group + Prefetcher.LINE_COUNT * CACHE_LINE_LENGTH);
+    return loadFourLines(group)
+        + loadFourLines(group + 4 * CACHE_LINE_LENGTH)
+        + loadFourLines(group + 8 * CACHE_LINE_LENGTH)
+        + loadFourLines(group + 12 * CACHE_LINE_LENGTH);
   }
 
   /**
@@ -214,6 +215,13 @@ final class PendingRing extends RecordRing {
     return nextLink > link && Long.compareUnsigned(nextLink - firstLink, wordCount) < 0
         ? nextLink
         : NO_LINK;
+  }
+
+  private static long loadFourLines(long address) {
+    return getLong(address)
+        + getLong(address + CACHE_LINE_LENGTH)
+        + getLong(address + 2 * CACHE_LINE_LENGTH)
+        + getLong(address + 3 * CACHE_LINE_LENGTH);
   }
 
   private static char getTag(long hash, int tableId) {

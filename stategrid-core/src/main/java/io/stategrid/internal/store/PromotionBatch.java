@@ -2,7 +2,6 @@ package io.stategrid.internal.store;
 
 import static io.stategrid.internal.store.PendingRing.NO_LINK;
 
-import io.stategrid.internal.platform.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -47,7 +46,7 @@ final class PromotionBatch {
   void addGroups(PendingQueue queue, long timeNs, long minLink) {
     int startIndex = recordCount;
     for (long link; (link = queue.takeGroup(timeNs, minLink)) != NO_LINK; ) {
-      key.consumeWord(ring.prefetchGroupLines(link));
+      key.consumeWord(ring.loadGroupLines(link));
       recordCount = ring.listRecords(link, records, recordCount);
       if (recordCount + PendingRing.GROUP_CAPACITY > CAPACITY) {
         addQueue(queue);
@@ -68,7 +67,7 @@ final class PromotionBatch {
     pool.requireOpen();
     pool.getWriteBatch().flush(); // Its writes are older.
     locateSlots();
-    prefetchSlots();
+    loadSlots();
     for (int queueIndex = 0, index = 0; queueIndex < queues.size(); queueIndex++) {
       PendingQueue queue = queues.get(queueIndex);
       boolean isLocated = true;
@@ -116,10 +115,10 @@ final class PromotionBatch {
     slots[index] = Segment.getHomeSlot(pool.getAddress(segment), segment, hash);
   }
 
-  private void prefetchSlots() {
+  private void loadSlots() {
     long sum = 0;
     for (int index = 0; index < recordCount; index++) {
-      sum += Prefetcher.prefetchLines(slots[index]);
+      sum += Segment.loadHomeLines(slots[index]);
     }
     key.consumeWord(sum);
   }

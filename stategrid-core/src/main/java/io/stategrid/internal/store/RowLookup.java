@@ -1,6 +1,5 @@
 package io.stategrid.internal.store;
 
-import io.stategrid.internal.platform.Prefetcher;
 import io.stategrid.internal.jit.OutOfLine;
 import java.lang.invoke.VarHandle;
 
@@ -106,7 +105,7 @@ final class RowLookup {
       segment = TableRoot.getSegment(memory, table, RowTable.getPosition(hash));
       // The slot's cache miss overlaps the overlay's, but only later loads of the slot count.
       row.consumeWord(
-          Prefetcher.prefetchLines(Segment.getHomeSlot(memory.getAddress(segment), segment, hash)));
+          Segment.loadHomeLines(Segment.getHomeSlot(memory.getAddress(segment), segment, hash)));
     }
     memory.allowPreemption();
     long queue = PartitionRoot.getQueue(base);

@@ -2,14 +2,12 @@ package io.stategrid.internal.store;
 
 import static org.agrona.UnsafeApi.getLong;
 
-import io.stategrid.internal.platform.Prefetcher;
-
 /**
  * Loads rows of a pool into the cache, so that their misses overlap. Only the pool's writer thread
  * may use it.
  *
- * <p>A load stays in the CPU's reorder buffer until it completes, and a prefetch until its address
- * is translated, so misses overlap only if they are close together. Each level of a lookup
+ * <p>Java has no prefetch instruction, and a load stays in the CPU's reorder buffer until it
+ * completes, so misses overlap only if the loads are close together. Each level of a lookup
  * (directory, slot) is therefore loaded for all rows in a short loop of its own.
  */
 public final class RowPrefetcher {
@@ -42,7 +40,7 @@ public final class RowPrefetcher {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       // An insert also needs the counters of its segment.
-      sum += Prefetcher.prefetchLines(hashes[index], addresses[index]);
+      sum += Segment.loadHomeLines(hashes[index]) + getLong(addresses[index]);
     }
     sink.consumeWord(sum);
   }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.store;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import static org.agrona.UnsafeApi.getInt;
 import static org.agrona.UnsafeApi.getLong;
 import static org.agrona.UnsafeApi.putInt;
@@ -103,6 +104,18 @@ final class Segment {
   static long getHomeSlot(long base, long segment, long hash) {
     long index = (((hash >>> Byte.SIZE) & 0xFFFF_FFFFL) * getCapacity(segment)) >>> Integer.SIZE;
     return getSlot(base, segment, (int) index);
+  }
+
+  /**
+   * Loads the cache lines from {@code homeSlot} on, which hold most rows. Adjacent lines cost
+   * little more than one. The caller must use the result, or the loads are removed.
+   */
+  static long loadHomeLines(long homeSlot) {
+    return getLong(homeSlot)
+        + getLong(homeSlot + CACHE_LINE_LENGTH)
+        + getLong(homeSlot + 2 * CACHE_LINE_LENGTH)
+        + getLong(homeSlot + 3 * CACHE_LINE_LENGTH)
+        + getLong(homeSlot + 4 * CACHE_LINE_LENGTH);
   }
 
   /** Returns the slot of {@code key}, or {@link #NO_SLOT}. Safe on any thread and any bytes. */

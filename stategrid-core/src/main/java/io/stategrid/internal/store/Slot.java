@@ -89,7 +89,9 @@ final class Slot {
    * progress. Otherwise the result is negative, or exceeds every stride of a segment.
    */
   static int getCompleteValueLength(long header, int keyLength) {
-    return ((int) header & (int) (2 * WRITING - 1)) - (keyLength << KEY_LENGTH_SHIFT) - VALUE_LENGTH_BIAS;
+    return ((int) header & (int) (2 * WRITING - 1))
+        - (keyLength << KEY_LENGTH_SHIFT)
+        - VALUE_LENGTH_BIAS;
   }
 
   static long getLink(long header) {
@@ -110,6 +112,13 @@ final class Slot {
 
   static void setHeaderRelease(long slot, long header) {
     UnsafeApi.putLongRelease(null, slot, header);
+  }
+
+  /** Loads the first, middle and last word of a slot. The caller must use the result. */
+  static long loadLines(long slot, int stride) {
+    return getLong(slot)
+        + getLong(slot + (stride / 2 & -Long.BYTES))
+        + getLong(slot + stride - Long.BYTES);
   }
 
   static long getVersion(long slot) {

@@ -46,9 +46,10 @@ final class ClusterPlanner {
   private final int initialHostCount;
   private final FailureDetector detector;
   private final CatalogPlanner catalogPlanner;
+  private final PartitionWeights weights;
   private final PlacementTracker placement;
 
-  private final Map<Long, Long> handoffEndTimesNs = new HashMap<>();
+  private final Map<Long, Long> handoffTimesNs = new HashMap<>();
   private final Set<Long> restartedNodeIds = new HashSet<>();
   private final int[] newestEpochs;
   private final long[] newestEpochTimesNs;
@@ -67,7 +68,8 @@ final class ClusterPlanner {
     this.detector = detector;
     this.catalogPlanner = catalogPlanner;
     this.initialHostCount = initialHostCount;
-    placement = new PlacementTracker(ownersPerHost);
+    weights = new PartitionWeights(partitionCount);
+    placement = new PlacementTracker(ownersPerHost, weights);
     newestEpochs = new int[partitionCount];
     newestEpochTimesNs = new long[partitionCount];
   }
@@ -99,10 +101,11 @@ final class ClusterPlanner {
       state = state.withRollbackSource("").withNewLossEpoch(localMemberId + state.version());
     }
     ReportIndex reports = new ReportIndex(state, detector);
+    weights.updateRates(state, reports, nowNs);
     placement.updateTargets(state, voters, detector, reports);
     PrimaryChanges changes = new PrimaryChanges(state);
     FailoverPlanner failover =
-        new FailoverPlanner(state, detector, reports, placement.getTargets(), changes);
+        new FailoverPlanner(state, detector, reports, placement.getTargets(), weights, changes);
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
     boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
@@ -143,7 +146,7 @@ final class ClusterPlanner {
       Set<Integer> acceptedIds,
       long nowNs) {
     boolean hasRepaired = false;
-    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+    for (int partitionId : weights.orderPartitions(_ -> true)) {
       Assignment assignment = failover.applyProgress(partitionId, assignments.get(partitionId));
       ReplicaSet newest = assignment.getNewest();
       if (newest == null) {
@@ -178,12 +181,15 @@ final class ClusterPlanner {
         new MigrationPlanner(
             state,
             assignments,
+            placement.getTargets(),
+            weights,
             detector,
             reports,
-            handoffEndTimesNs,
+            handoffTimesNs,
             member -> placement.isAvoided(member, detector),
             changes);
-    for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
+    // The light partitions' handoffs get a successor's code compiled before a hot one follows.
+    for (int partitionId : weights.orderPartitions(migration::isUrgent)) {
       Assignment assignment = assignments.get(partitionId);
       List<Long> target = placement.getTargets().get(partitionId);
       ReplicaSet active = assignment.active();
@@ -276,7 +282,8 @@ final class ClusterPlanner {
     stopStartNs = stopStartNs < 0 ? nowNs : stopStartNs;
     ReportIndex reports = new ReportIndex(state, detector);
     FailoverPlanner failover =
-        new FailoverPlanner(state, detector, reports, List.of(), new PrimaryChanges(state));
+        new FailoverPlanner(
+            state, detector, reports, List.of(), weights, new PrimaryChanges(state));
     List<Assignment> assignments = new ArrayList<>();
     boolean isSealed = true;
     for (Assignment committed : state.assignments()) {

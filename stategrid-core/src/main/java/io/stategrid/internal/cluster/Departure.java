@@ -73,7 +73,10 @@ final class Departure {
     if (member != null && member.state() == MemberState.LEAVING) {
       long roleCount =
           state.assignments().stream().filter(row -> row.hasNode(self.nodeId())).count()
-              + new PrimaryCounts(state.assignments()).getCount(self.nodeId());
+              + state.assignments().stream()
+                  .map(Assignment::getNewest)
+                  .filter(set -> set != null && set.primary().nodeId() == self.nodeId())
+                  .count();
       if (roleCount < minRoleCount) {
         minRoleCount = roleCount;
         recordProgress(nowNs);

@@ -38,6 +38,7 @@ final class FailoverPlanner {
   private static final long MIN_UNPROVEN_DURATION_NS = 200_000_000;
   private static final int MAX_STALLED_PROPOSAL_COUNT = 4;
   private static final int MAX_BACKOFF_SHIFT = 8;
+  private static final int LOAD_BIT_COUNT = 48;
 
   /**
    * The number of proposals determines the backoff, so this many stay even if they are redundant.
@@ -49,7 +50,7 @@ final class FailoverPlanner {
   private final ReportIndex reports;
   private final List<List<Long>> targets;
   private final PrimaryChanges changes;
-  private final PrimaryCounts primaryCounts;
+  private final PrimaryLoads primaryLoads;
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
   private boolean hasPendingAccusation;
@@ -61,13 +62,14 @@ final class FailoverPlanner {
       FailureDetector detector,
       ReportIndex reports,
       List<List<Long>> targets,
+      PartitionWeights weights,
       PrimaryChanges changes) {
     this.changes = changes;
     this.state = state;
     this.detector = detector;
     this.reports = reports;
     this.targets = targets;
-    primaryCounts = new PrimaryCounts(state.assignments());
+    primaryLoads = new PrimaryLoads(state.assignments(), weights);
   }
 
   /** Returns the members that this plan removes from a role because they were accused. */
@@ -293,7 +295,7 @@ final class FailoverPlanner {
     Assignment repaired =
         proposeSet(partitionId, assignment, newest, replicas, excluded, acceptLoss);
     if (repaired != null) {
-      primaryCounts.addRole(replicas.getFirst().nodeId());
+      primaryLoads.addRole(replicas.getFirst().nodeId(), partitionId);
       changes.addChange(partitionId, newest, replicas.getFirst(), reason);
     }
     return repaired;
@@ -313,7 +315,7 @@ final class FailoverPlanner {
     rank += assignment.proposed().stream().anyMatch(set -> set.primary().equals(replica)) ? 8 : 0;
     rank += member.state() == MemberState.LEAVING ? 4 : 0;
     rank += detector.isQuarantined(member.memberId()) ? 1 : 0;
-    return ((long) rank << Integer.SIZE) + primaryCounts.getCount(member.nodeId());
+    return ((long) rank << LOAD_BIT_COUNT) + primaryLoads.getLoad(member.nodeId());
   }
 
   private @Nullable Assignment replaceBackups(

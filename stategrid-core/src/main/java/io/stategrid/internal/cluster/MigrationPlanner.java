@@ -2,11 +2,13 @@ package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ final class MigrationPlanner {
   private static final int MAX_HANDOFF_COUNT = 8;
   private static final long HANDOFF_INTERVAL_NS = 200_000_000;
 
+  /** About the time in which a JVM compiles the code that its first primary role has made hot. */
+  private static final long BUSY_HANDOFF_INTERVAL_NS = 2_000_000_000;
+
   /** The limits hold for this many partitions. With more, each is smaller, so more move at once. */
   private static final int REFERENCE_PARTITION_COUNT = 64;
 
@@ -28,10 +33,12 @@ final class MigrationPlanner {
   private final ClusterState state;
   private final FailureDetector detector;
   private final ReportIndex reports;
-  private final Map<Long, Long> handoffEndTimesNs;
+  private final Map<Long, Long> handoffTimesNs;
   private final Predicate<Member> isAvoided;
   private final PrimaryChanges changes;
-  private final PrimaryCounts primaryCounts;
+  private final PrimaryLoads primaryLoads;
+  private final BitSet urgentPartitionIds = new BitSet();
+  private final LongHashSet missingBackupNodeIds = new LongHashSet();
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap incomingCopyCounts = new Long2LongHashMap(0);
   private final Long2LongHashMap slowLearnerCounts = new Long2LongHashMap(0);
@@ -40,19 +47,21 @@ final class MigrationPlanner {
   MigrationPlanner(
       ClusterState state,
       List<Assignment> assignments,
+      List<List<Long>> targets,
+      PartitionWeights weights,
       FailureDetector detector,
       ReportIndex reports,
-      Map<Long, Long> handoffEndTimesNs,
+      Map<Long, Long> handoffTimesNs,
       Predicate<Member> isAvoided,
       PrimaryChanges changes) {
     this.changes = changes;
     limitFactor = Math.ceilDiv(assignments.size(), REFERENCE_PARTITION_COUNT);
     this.isAvoided = isAvoided;
-    this.handoffEndTimesNs = handoffEndTimesNs;
+    this.handoffTimesNs = handoffTimesNs;
     this.state = state;
     this.detector = detector;
     this.reports = reports;
-    primaryCounts = new PrimaryCounts(assignments);
+    primaryLoads = new PrimaryLoads(assignments, weights);
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       ReplicaSet newest = assignment.getNewest();
@@ -61,6 +70,13 @@ final class MigrationPlanner {
           || !detector.isResponsive(newest.primary().memberId())) {
         continue;
       }
+      if (lacksBackups(newest, targets.get(partitionId)) || hasLeavingReplica(newest)) {
+        urgentPartitionIds.set(partitionId);
+        targets.get(partitionId).stream()
+            .filter(nodeId -> !newest.hasMember(state.getMemberByNodeId(nodeId).memberId()))
+            .forEach(missingBackupNodeIds::add);
+      }
+
       if (!assignment.proposed().isEmpty()) {
         incrementCount(proposalCounts, newest.primary());
         continue;
@@ -79,6 +95,11 @@ final class MigrationPlanner {
         }
       }
     }
+  }
+
+  /** Returns whether the partition lacks a backup, or is about to. */
+  boolean isUrgent(int partitionId) {
+    return urgentPartitionIds.get(partitionId);
   }
 
   /** Returns the first epoch of a partition, once every member of its target is usable. */
@@ -102,7 +123,7 @@ final class MigrationPlanner {
       List<Long> targetNodeIds,
       boolean isSettled) {
     Member primary = state.findMember(active.primary().memberId());
-    boolean lacksBackups = active.backups().size() + 1 < targetNodeIds.size();
+    boolean lacksBackups = lacksBackups(active, targetNodeIds);
     if (primary == null || !detector.isUsable(primary) || !(isSettled || lacksBackups)) {
       return assignment;
     }
@@ -158,7 +179,7 @@ final class MigrationPlanner {
     }
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
     if (!next.getFirst().equals(primary)) {
-      primaryCounts.addRole(next.getFirst().nodeId());
+      primaryLoads.addRole(next.getFirst().nodeId(), partitionId);
       Reason reason = isAvoided.test(primary) ? Reason.AVOIDED : Reason.PLACEMENT;
       changes.addChange(
           partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
@@ -225,7 +246,7 @@ final class MigrationPlanner {
             Comparator.comparing(isAvoided::test)
                 .thenComparing(member -> !target.contains(member))
                 .thenComparing(member -> !target.getFirst().equals(member))
-                .thenComparingLong(member -> primaryCounts.getCount(member.nodeId())))
+                .thenComparingLong(member -> primaryLoads.getLoad(member.nodeId())))
         .map(backup -> keepPrimary(backup, replicas))
         .orElse(null);
   }
@@ -287,21 +308,37 @@ final class MigrationPlanner {
     return replicas;
   }
 
-  /** Spaces the handoffs that only balance the load, since the successor's code may be cold. */
+  /**
+   * Spaces the handoffs that only balance the load, since the successor's code may be cold. It
+   * first finishes its join and its snapshots, which serving callers would slow down severalfold.
+   */
   private boolean startHandoff(int partitionId, ReplicaSet active, Member successor) {
     if (successor.memberId() == active.primary().memberId()) {
       return true;
     }
     long nowNs = detector.getTimeNs();
-    handoffEndTimesNs.values().removeIf(endNs -> endNs <= nowNs);
-    return !reports.isCongested(partitionId, active, successor.toReplicaId())
-        && handoffEndTimesNs.putIfAbsent(successor.memberId(), nowNs + HANDOFF_INTERVAL_NS) == null;
+    handoffTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= BUSY_HANDOFF_INTERVAL_NS);
+    Long previousNs = handoffTimesNs.get(successor.memberId());
+    boolean isFast =
+        reports.isLight(partitionId, active, successor.toReplicaId())
+            || detector.isSlow(active.primary().memberId());
+    if (!detector.hasJoined(successor.memberId())
+        || missingBackupNodeIds.contains(successor.nodeId())
+        || incomingCopyCounts.get(successor.memberId()) > 0
+        || reports.isCongested(partitionId, active, successor.toReplicaId())
+        || (previousNs != null && !(isFast && nowNs - previousNs >= HANDOFF_INTERVAL_NS))) {
+      return false;
+    }
+
+    handoffTimesNs.put(successor.memberId(), nowNs);
+    return true;
   }
 
   private boolean startCopy(ReplicaSet active, Member destination, boolean isUrgent) {
     int maxCopyCount = isUrgent ? limitFactor * MAX_URGENT_COPY_COUNT : MAX_OPTIONAL_COPY_COUNT;
     long slowLearnerCount = isUrgent ? 0 : slowLearnerCounts.get(destination.memberId());
     if (!detector.isUsable(destination)
+        || !(isUrgent || detector.hasJoined(destination.memberId()))
         || outgoingCopyCounts.get(active.primary().memberId()) >= maxCopyCount
         || incomingCopyCounts.get(destination.memberId()) + slowLearnerCount >= maxCopyCount) {
       return false;
@@ -337,6 +374,10 @@ final class MigrationPlanner {
   private boolean isReachable(int partitionId, ReplicaSet active, Member member) {
     return detector.isUsable(member)
         && reports.findUnreachable(partitionId, active, member.toReplicaId()) == null;
+  }
+
+  private static boolean lacksBackups(ReplicaSet set, List<Long> targetNodeIds) {
+    return set.backups().size() + 1 < targetNodeIds.size();
   }
 
   private static boolean isSameSet(ReplicaSet set, List<Member> replicas) {

@@ -20,6 +20,7 @@ final class PlacementTracker {
   private static final long CUT_LINK_MEMORY_NS = 60_000_000_000L;
 
   private final int ownersPerHost;
+  private final PartitionWeights weights;
 
   private final PrimaryShifter shifter = new PrimaryShifter();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
@@ -29,7 +30,8 @@ final class PlacementTracker {
   private List<List<Long>> balancedTargets = List.of();
   private long layoutChangeNs;
 
-  PlacementTracker(int ownersPerHost) {
+  PlacementTracker(int ownersPerHost, PartitionWeights weights) {
+    this.weights = weights;
     this.ownersPerHost = ownersPerHost;
   }
 
@@ -76,7 +78,7 @@ final class PlacementTracker {
     if (!newLayout.equals(layout)) {
       layout = newLayout;
       layoutChangeNs = nowNs;
-      balancedTargets = TargetPlanner.planTargets(state, layout);
+      balancedTargets = TargetPlanner.planTargets(state, layout, weights);
     }
     LongPredicate isHealthy =
         nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());

@@ -12,6 +12,8 @@ import java.util.Map;
  * <p>Every owner is the primary of the same number of partitions, give or take one. All of an
  * owner's partitions have the same backups: the owners of the next hosts in the ring. A partition
  * changes its primary only for balance, and those whose existing replicas stay in use move first.
+ * Among those, the partitions that have lost their owner go to the least loaded ones, the heaviest
+ * first, and an owner above its share gives up its lightest.
  */
 final class TargetPlanner {
   private static final int NO_GROUP = -1;
@@ -22,10 +24,14 @@ final class TargetPlanner {
   private final Map<Long, Integer> groupIndexByOwner = new HashMap<>();
   private final int[] groupIndexByPartition;
   private final int[] partitionCounts;
+  private final long[] loads;
+  private final PartitionWeights weights;
   private boolean hasMoved;
 
-  private TargetPlanner(ClusterState state, List<List<Long>> groups) {
+  private TargetPlanner(ClusterState state, List<List<Long>> groups, PartitionWeights weights) {
     this.groups = groups;
+    this.weights = weights;
+    loads = new long[groups.size()];
     for (List<Long> group : groups) {
       groupIndexByOwner.put(group.getFirst(), groupIndexByOwner.size());
     }
@@ -53,13 +59,15 @@ final class TargetPlanner {
    * Returns each partition's node ids, the primary first; or an empty list if {@code layout} has
    * too few hosts for the required backups.
    */
-  static List<List<Long>> planTargets(ClusterState state, OwnerLayout layout) {
+  static List<List<Long>> planTargets(
+      ClusterState state, OwnerLayout layout, PartitionWeights weights) {
     int backupCount =
         Availability.getTargetBackupCount(state.requiredBackups(), layout.ownersByHost().size());
     if (backupCount < state.requiredBackups()) {
       return List.of();
     }
-    TargetPlanner planner = new TargetPlanner(state, layout.createReplicaGroups(backupCount));
+    TargetPlanner planner =
+        new TargetPlanner(state, layout.createReplicaGroups(backupCount), weights);
     planner.balanceCounts(backupCount);
     if (!planner.hasMoved
         && layout.cutLinks().isEmpty()
@@ -74,17 +82,18 @@ final class TargetPlanner {
   }
 
   private void balanceCounts(int backupCount) {
-    for (int groupIndex : groupIndexByPartition) {
-      if (groupIndex != NO_GROUP) {
-        partitionCounts[groupIndex]++;
-      }
+    for (int partitionId = 0; partitionId < groupIndexByPartition.length; partitionId++) {
+      countPartition(partitionId, 1);
     }
+
+    List<Integer> partitionIds =
+        weights.orderPartitions(id -> groupIndexByPartition[id] == NO_GROUP);
     int partitionCount = groupIndexByPartition.length;
     for (int quota = partitionCount / groups.size();
         quota <= Math.ceilDiv(partitionCount, groups.size());
         quota++) {
       for (int maxLostCount = 0; maxLostCount <= backupCount + 1; maxLostCount++) {
-        for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+        for (int partitionId : partitionIds) {
           movePartition(
               partitionId, quota, maxLostCount > backupCount ? Integer.MAX_VALUE : maxLostCount);
         }
@@ -100,18 +109,26 @@ final class TargetPlanner {
     }
     int best = NO_GROUP;
     for (int index = 0; index < groups.size(); index++) {
-      if (partitionCounts[index] < (best == NO_GROUP ? quota : partitionCounts[best])
+      if (partitionCounts[index] < quota
+          && (best == NO_GROUP || loads[index] < loads[best])
           && countLostReplicas(partitionId, groups.get(index)) <= maxLostCount) {
         best = index;
       }
     }
     if (best != NO_GROUP) {
-      if (source != NO_GROUP) {
-        partitionCounts[source]--;
-      }
-      partitionCounts[best]++;
+      countPartition(partitionId, -1);
       groupIndexByPartition[partitionId] = best;
+      countPartition(partitionId, 1);
       hasMoved = true;
+    }
+  }
+
+  /** Adds a partition to its group's totals if {@code sign} is 1, or removes it if that is -1. */
+  private void countPartition(int partitionId, int sign) {
+    int groupIndex = groupIndexByPartition[partitionId];
+    if (groupIndex != NO_GROUP) {
+      partitionCounts[groupIndex] += sign;
+      loads[groupIndex] += sign * weights.getWeight(partitionId);
     }
   }
 

@@ -18,7 +18,7 @@ final class SaturationMeter {
   /** Three windows of nothing but overruns reach this smoothed share. */
   private static final double MIN_SATURATED_SHARE = 0.3;
 
-  /** The share of overruns, in the last window or smoothed, at which no load should be added. */
+  /** The share of overruns, in a recent window or smoothed, at which no load should be added. */
   private static final double MIN_BUSY_SHARE = 0.2;
 
   /** A longer gap between two duty cycles is a pause, which says nothing about the load. */
@@ -69,7 +69,8 @@ final class SaturationMeter {
 
   /** Returns whether the agent is saturated, or close to it. */
   boolean isBusy() {
-    return Math.max(lastShare, smoothedShare) >= MIN_BUSY_SHARE;
+    return Math.max(lastShare, smoothedShare) >= MIN_BUSY_SHARE
+        || overrunNs >= MIN_BUSY_SHARE * WINDOW_NS;
   }
 
   /** Returns the thousandths of the last window that went to the callers of {@code partitionId}. */

@@ -47,6 +47,8 @@ final class FakeCluster {
     int activeMs;
     int pauseEndMs;
     int saveDelayMs = 1;
+    int snapshotDurationMs = 30;
+    int joinDurationMs = 30;
     boolean isStorageStalled;
     boolean hasLateSaves;
 

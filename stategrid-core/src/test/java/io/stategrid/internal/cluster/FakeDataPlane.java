@@ -15,7 +15,6 @@ final class FakeDataPlane implements DataPlane {
   private static final int LEASE_MS = 50;
   private static final int UNREACHABLE_MS = 75;
   private static final int FIRST_CONTACT_MS = 150;
-  private static final int COPY_MS = 30;
 
   /** This member's part in the newest epoch of one partition. */
   private static final class Role {
@@ -81,7 +80,7 @@ final class FakeDataPlane implements DataPlane {
   @Override
   public boolean isReady() {
     return state != null
-        && process.activeMs >= admissionMs + COPY_MS
+        && process.activeMs >= admissionMs + process.joinDurationMs
         && state.assignments().stream()
             .allMatch(
                 row -> row.active() != null && isReachable(row.active().primary().memberId()));
@@ -150,7 +149,8 @@ final class FakeDataPlane implements DataPlane {
       long memberId = follower.memberId();
       if (isReachable(memberId)) {
         role.contactTimesMs.put(memberId, nowMs);
-        int copyMs = role.set.hasBackup(memberId) ? 0 : COPY_MS;
+        int copyMs =
+            role.set.hasBackup(memberId) ? 0 : cluster.findScheduled(memberId).snapshotDurationMs;
         if (nowMs >= role.readyTimesMs.computeIfAbsent(memberId, _ -> nowMs + copyMs)) {
           sink.addReport(
               ReportKind.LEARNER_READY,

@@ -20,11 +20,11 @@ final class TargetPlannerTest {
 
   @Test
   void balancesPrimariesAndMovesFewAsHostsAreAdded() {
-    List<List<Long>> previous = TargetPlanner.planTargets(UNASSIGNED, createLayout(3, Set.of()));
+    List<List<Long>> previous = planTargets(UNASSIGNED, createLayout(3, Set.of()));
     for (int hostCount = 4; hostCount <= 60; hostCount++) {
       List<List<Long>> before = previous;
       List<List<Long>> targets =
-          TargetPlanner.planTargets(createAssignedState(before), createLayout(hostCount, Set.of()));
+          planTargets(createAssignedState(before), createLayout(hostCount, Set.of()));
       for (long nodeId = 1; nodeId <= hostCount; nodeId++) {
         int primaryCount =
             Collections.frequency(targets.stream().map(List::getFirst).toList(), nodeId);
@@ -46,19 +46,15 @@ final class TargetPlannerTest {
 
   @Test
   void backupCountFollowsHostCount() {
-    assertEquals(List.of(), TargetPlanner.planTargets(UNASSIGNED, createLayout(1, Set.of())));
+    assertEquals(List.of(), planTargets(UNASSIGNED, createLayout(1, Set.of())));
+    assertEquals(List.of(1L, 2L), planTargets(UNASSIGNED, createLayout(2, Set.of())).getFirst());
     assertEquals(
-        List.of(1L, 2L),
-        TargetPlanner.planTargets(UNASSIGNED, createLayout(2, Set.of())).getFirst());
-    assertEquals(
-        List.of(1L, 2L, 3L),
-        TargetPlanner.planTargets(UNASSIGNED, createLayout(9, Set.of())).getFirst());
+        List.of(1L, 2L, 3L), planTargets(UNASSIGNED, createLayout(9, Set.of())).getFirst());
   }
 
   @Test
   void avoidsBackupBehindCutLink() {
-    List<List<Long>> targets =
-        TargetPlanner.planTargets(UNASSIGNED, createLayout(5, Set.of(Link.between(2, 1))));
+    List<List<Long>> targets = planTargets(UNASSIGNED, createLayout(5, Set.of(Link.between(2, 1))));
 
     assertEquals(List.of(1L, 3L, 4L), targets.getFirst());
   }
@@ -67,7 +63,7 @@ final class TargetPlannerTest {
   void severalOwnersOfOneHostNeverShareAPartition() {
     OwnerLayout layout =
         new OwnerLayout(List.of(List.of(1L, 2L), List.of(3L), List.of(4L, 5L)), Set.of());
-    List<List<Long>> targets = TargetPlanner.planTargets(UNASSIGNED, layout);
+    List<List<Long>> targets = planTargets(UNASSIGNED, layout);
 
     assertEquals(5, targets.stream().map(List::getFirst).distinct().count());
     assertFalse(
@@ -81,11 +77,15 @@ final class TargetPlannerTest {
         LongStream.rangeClosed(1, PARTITION_COUNT)
             .mapToObj(host -> List.of(2 * host, 2 * host + 1))
             .toList();
-    List<List<Long>> targets =
-        TargetPlanner.planTargets(UNASSIGNED, new OwnerLayout(ownersByHost, Set.of()));
+    List<List<Long>> targets = planTargets(UNASSIGNED, new OwnerLayout(ownersByHost, Set.of()));
 
     assertEquals(
         PARTITION_COUNT, targets.stream().map(ids -> ids.getFirst() / 2).distinct().count());
+  }
+
+  private static List<List<Long>> planTargets(ClusterState state, OwnerLayout layout) {
+    return TargetPlanner.planTargets(
+        state, layout, new PartitionWeights(state.assignments().size()));
   }
 
   private static OwnerLayout createLayout(int hostCount, Set<Link> cutLinks) {

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Who writes a host's copy, and what its readers see while that changes. All times are simulated.
@@ -429,6 +431,21 @@ class HostCopyTest {
       grid.cluster.runFor(Duration.ofMillis(7));
       assertEquals(ReadStatus.PRESENT, added.getClient().tryRead(KEY, newRow()));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new member cannot map a deleted file, so it leads a second copy with a lower term",
+      withExceptions = AssertionFailedError.class)
+  void hostReturnsToOneCopyAfterADeletionOfFiles() {
+    startClients(3, _ -> {});
+    getWriter().kill();
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    host.deleteMappingFiles();
+    grid.cluster.startAll();
+    grid.cluster.runFor(Duration.ofSeconds(10));
+
+    assertEquals(1, listWriters(host).size());
   }
 
   /** Adds members without replicas to the host, and lets their roles settle. */

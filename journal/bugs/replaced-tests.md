@@ -1,7 +1,7 @@
 # Tests that release 0.4 replaced
 
-A test was replaced only where it required behavior that was removed. The old names are those of `f50aa4d8`. A second reader compared most groups, but the gateway's mostly by name;
-see the checks of [the core](../decisions/independent-check.md) and of [reconciliation](../decisions/reconciliation-check.md).
+A test was replaced only where it required behavior that was removed. The old names are those of `f50aa4d8`. A second reader compared each group;
+see the checks of [the core](../decisions/independent-check.md), of [reconciliation](../decisions/reconciliation-check.md), of [the gateway cases](second-reading-of-gateway-tests.md) and of [the release](../decisions/release-check.md).
 
 | Old | New | Reason |
 | --- | --- | --- |

@@ -37,6 +37,7 @@ final class CopyDirectory {
   /** Copies that have ended. Their files stay listed until their writers have closed them too. */
   private final LongHashSet closedIds = new LongHashSet();
 
+  private final WriterTimeout writerTimeout = new WriterTimeout();
   private long key;
   private long expectedWriterId;
   private long discoveryIntervalNs;
@@ -106,10 +107,20 @@ final class CopyDirectory {
     for (int i = 0; i < copies.size(); i++) {
       KnownCopy known = copies.get(i);
       known.refresh(context.getNowNs(), elapsedNs);
+      if (known.checkExpiry(writerTimeout.getTimeoutNs()) && !known.isStandby()) {
+        writerTimeout.recordExpiry();
+      }
       if (!known.isTrusted && !known.hasEnded() && state != null) {
         known.isTrusted = state.findMember(known.writerId) != null;
       }
     }
+  }
+
+  /** Follows {@link #refreshCopies}; {@code wasPaused} says that this process has paused since. */
+  void observeLeader(boolean wasPaused, long elapsedNs) {
+    KnownCopy leader = findLeader();
+    writerTimeout.recordInterval(
+        !wasPaused && leader != null && leader.isReady() && !leader.isPausing(), elapsedNs);
   }
 
   /**

@@ -308,6 +308,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
       directory.discoverCopies();
       directory.refreshCopies(knownState, 0);
     }
+    directory.observeLeader(wasPaused, gapNs);
     election.updateRole(knownState, isStallReported || reader.hasSeenStall());
     isStallReported = false;
     applyRole();

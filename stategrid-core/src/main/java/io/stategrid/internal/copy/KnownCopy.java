@@ -36,6 +36,7 @@ final class KnownCopy {
 
   private long heartbeatDeadlineNs;
   private long silenceNs;
+  private boolean isExpired;
   private boolean isWriterDead;
 
   KnownCopy(long mappingId, MappedCopy copy, @Nullable CopyMemory memory) {
@@ -55,6 +56,7 @@ final class KnownCopy {
     isCatchingUp = copy.getHeaderWord(CopyLayout.IS_CATCHING_UP) != 0;
     long deadlineNs = copy.getHeaderWord(CopyLayout.HEARTBEAT_DEADLINE);
     silenceNs = deadlineNs == heartbeatDeadlineNs && memory == null ? silenceNs + elapsedNs : 0;
+    isExpired &= silenceNs > 0;
     heartbeatDeadlineNs = deadlineNs;
     if (memory == null
         && !hasEnded()
@@ -69,7 +71,18 @@ final class KnownCopy {
   }
 
   boolean isLive() {
-    return isTrusted && !hasEnded() && silenceNs < PAUSE_TIMEOUT_NS;
+    return isTrusted && !hasEnded() && !isExpired;
+  }
+
+  /** Returns true once when the silence of a running writer reaches {@code timeoutNs}. */
+  boolean checkExpiry(long timeoutNs) {
+    boolean wasLive = isLive();
+    isExpired |= silenceNs >= timeoutNs;
+    return wasLive && isExpired;
+  }
+
+  boolean isPausing() {
+    return silenceNs >= Candidacy.MIN_PAUSE_NS;
   }
 
   boolean isStandby() {

@@ -299,6 +299,23 @@ class HostCopyTest {
   }
 
   @Test
+  void takeoversEndIfEveryWriterIsStarved() {
+    startClients(4, _ -> {});
+    long takeoverCount = sumStatistic("copy_takeovers");
+    for (int step = 0; step < 25; step++) {
+      listWriters(host).forEach(writer -> writer.pause(380 * MILLISECOND_NS));
+      grid.cluster.runFor(Duration.ofMillis(400));
+    }
+
+    long starvedCount = sumStatistic("copy_takeovers") - takeoverCount;
+    assertTrue(starvedCount <= host.getProcesses().size(), "starvedCount=" + starvedCount);
+    grid.cluster.runFor(Duration.ofSeconds(2));
+    SimulatedProcess reader = getReader();
+    getWriter().pause(800 * MILLISECOND_NS);
+    assertTrue(measureOutageMs(reader, 700) < 350);
+  }
+
+  @Test
   void hostWhoseProcessesAllStallAtRandomBuildsNoFurtherCopy() {
     startClients(4, config -> config.setStandbyCopy(true));
     List<SimulatedProcess> writers = listWriters(host);

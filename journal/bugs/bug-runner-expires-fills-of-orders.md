@@ -13,8 +13,8 @@
 - **The signature, reproduced:** Four hosts on four cores, 100 positions in 20 books, 400,000 updates/s offered and nine tenths refused, 6,000 orders/s, and a host killed for good at 9 s of 14.
   With a retention of 4 s, three runs had 15, 6 and 8 `duplicated`, and no `lost`. With the default retention, three runs had no violation, among 16,954 unknown and 13.8M refused updates.
   Simulated in the second full-size run's history, the expiry of the 100 oldest repeated fills gives 47 `duplicated` and no `lost`; that of the 1,000 oldest gives 611 and 91.
-- **Not proven:** That the first run had this cause, because its history is gone. It took 20 to 30 s longer than clean runs, which fits a drain timeout and repeats at about 80 s.
-  One product defect would look the same: an update that is applied and reported as `NOT_APPLIED`. That outcome is set only for a request that was never sent, and those clean runs test it.
+- **It was not the cause of that run.** The 840 came back as 848, with every id kept: [the runner had listed a book during its load](bug-runner-lists-book-during-load.md).
+  Matching the counts of two kinds was weak evidence, and one example of the violations settled it.
 - **Wrong guesses:** An update refused as `NOT_APPLIED` after it was sent; colliding execution ids after a restart; allowances that rewrite positions. Reading the code supported none.
 - **Fix:** A run with orders uses the default retention, at the cost of memory for all its fills. A deadline for repeats was rejected: it would leave fills unbooked.
   The update load had the same fault: a duplicate waited for the next fill, even across a long phase without any. It is now omitted after 30 s.

@@ -2,12 +2,15 @@ package io.stategrid.scenario.order;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.ReadStatus;
+import io.stategrid.Row;
 import io.stategrid.RowHandler;
 import io.stategrid.risk.Allowance;
 import io.stategrid.risk.AllowanceControls;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.LimitChange;
 import io.stategrid.risk.OrderChecker;
+import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
@@ -45,6 +48,7 @@ public final class OrderLoad implements AutoCloseable {
 
   private static final System.Logger LOGGER = System.getLogger(OrderLoad.class.getName());
   private static final long CYCLE_NS = 1_000_000;
+  private static final long LOAD_POLL_INTERVAL_NS = 20_000_000;
   private static final long PROGRESS_TIMEOUT_NS = 30_000_000_000L;
   private static final int MAX_CONCURRENT_CALL_COUNT = 64;
 
@@ -93,7 +97,8 @@ public final class OrderLoad implements AutoCloseable {
                   firstBook, Math.min(firstBook + LimitPlan.BOOKS_PER_DESK, dataSet.getBookCount()))
               .boxed()
               .toList();
-      // Another process may not have loaded them yet.
+      deskBooks.forEach(book -> awaitPositions(book.intValue()));
+      // Another process may not have created a book without positions yet.
       callConcurrently(
           deskBooks,
           book ->
@@ -165,6 +170,22 @@ public final class OrderLoad implements AutoCloseable {
   @Override
   public void close() {
     history.close();
+  }
+
+  /**
+   * Waits for the process that loads {@code book}. Listing a book advances its counter, which a
+   * position that is loaded afterwards would store, while the checker expects 0.
+   */
+  private void awaitPositions(int book) {
+    Row<Position> row = Position.TABLE.newRow();
+    int endPosition = dataSet.getFirstPosition(book + 1);
+    for (int position = dataSet.getFirstPosition(book); position < endPosition; position++) {
+      row.setKey(dataSet.getInstrument(book, position));
+      while (grid.read(book, row) != ReadStatus.PRESENT) {
+        requireSuccess(!isStopRequested.getAsBoolean());
+        LockSupport.parkNanos(LOAD_POLL_INTERVAL_NS);
+      }
+    }
   }
 
   /** The exposure cancels in the sum of the two net worst cases. */

@@ -309,8 +309,8 @@ final class MigrationPlanner {
   }
 
   /**
-   * Spaces the handoffs that only balance the load, since the successor's code may be cold. It
-   * first finishes its join and its snapshots, which serving callers would slow down severalfold.
+   * Spaces the handoffs that only balance the load, since the successor's code may be cold. One
+   * without a primary role first finishes its snapshots, which cold calls would slow severalfold.
    */
   private boolean startHandoff(int partitionId, ReplicaSet active, Member successor) {
     if (successor.memberId() == active.primary().memberId()) {
@@ -322,9 +322,7 @@ final class MigrationPlanner {
     boolean isFast =
         reports.isLight(partitionId, active, successor.toReplicaId())
             || detector.isSlow(active.primary().memberId());
-    if (!detector.hasJoined(successor.memberId())
-        || missingBackupNodeIds.contains(successor.nodeId())
-        || incomingCopyCounts.get(successor.memberId()) > 0
+    if ((primaryLoads.getLoad(successor.nodeId()) == 0 && isLoading(successor))
         || reports.isCongested(partitionId, active, successor.toReplicaId())
         || (previousNs != null && !(isFast && nowNs - previousNs >= HANDOFF_INTERVAL_NS))) {
       return false;
@@ -332,6 +330,12 @@ final class MigrationPlanner {
 
     handoffTimesNs.put(successor.memberId(), nowNs);
     return true;
+  }
+
+  private boolean isLoading(Member member) {
+    return !detector.hasJoined(member.memberId())
+        || missingBackupNodeIds.contains(member.nodeId())
+        || incomingCopyCounts.get(member.memberId()) > 0;
   }
 
   private boolean startCopy(ReplicaSet active, Member destination, boolean isUrgent) {

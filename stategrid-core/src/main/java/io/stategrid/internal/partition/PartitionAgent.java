@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionAgent {
 
   private final MemberContext context;
+  private final MemoryPool rowMemory;
   private final PartitionServices services;
   private final Partition[] partitions;
   private final ReplicationCycle cycle;
@@ -78,6 +79,7 @@ public final class PartitionAgent {
       ProcessorRunner runner,
       ConflationPolicy conflation) {
     this.context = context;
+    this.rowMemory = rowMemory;
     BackupApplier backupApplier = new BackupApplier(rowMemory);
     int partitionCount = context.getConfig().getPartitionCount();
     Int2ObjectHashMap<ReplicaState> recovered = new Int2ObjectHashMap<>();
@@ -285,7 +287,8 @@ public final class PartitionAgent {
    * follows the flush of the transport.
    */
   public boolean doBackgroundWork() {
-    return cycle.doBackgroundWork();
+    boolean hasRetiredRows = rowMemory.freeRetiredSegment();
+    return cycle.doBackgroundWork() || hasRetiredRows;
   }
 
   /** Serves and loads snapshots for a short time, and returns whether more of that may be due. */

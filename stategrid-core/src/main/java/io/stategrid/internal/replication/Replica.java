@@ -23,7 +23,7 @@ public final class Replica implements LogSink {
   /** The state and the log tail that ends at the same entry. */
   private record Content(ReplicaState state, LogTail log) {
     void close() {
-      state.close();
+      state.getRows().retire();
       log.close();
     }
   }
@@ -230,6 +230,7 @@ public final class Replica implements LogSink {
 
   @Override
   public void loadSnapshotChunk(DirectBuffer buffer, int offset, int length) {
+    rowMemory.freeRetiredSegment(); // Keeps pace with snapshots that start again and again.
     ReplicaState state = getNewestContent().state();
     state.loadSnapshotChunk(buffer, offset, length);
     boolean isLast = SnapshotChunk.hasFlag(buffer, offset, SnapshotChunk.LAST);

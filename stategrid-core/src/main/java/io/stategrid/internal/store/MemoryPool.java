@@ -7,6 +7,7 @@ import io.stategrid.internal.platform.Mapping;
 import io.stategrid.internal.platform.PreemptionPoint;
 import io.stategrid.internal.platform.SharedMemoryException;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   private record Replacement(PartitionRows current, PartitionRows next) {}
 
   private final List<Replacement> replacements = new ArrayList<>();
+  private final ArrayDeque<RowTable> retiredTables = new ArrayDeque<>();
   private final Capacities.Memory capacities;
   private @Nullable Mapping mapping;
   private final BlockAllocator allocator;
@@ -117,6 +119,18 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
   /** Records that {@code next} is being loaded to replace {@code current}, until either closes. */
   public void beginReplacement(PartitionRows current, PartitionRows next) {
     replacements.add(new Replacement(current, next));
+  }
+
+  /** Frees one segment of the {@link ReplicaRows#retire retired} rows. Returns whether more are left. */
+  public boolean freeRetiredSegment() {
+    if (!retiredTables.isEmpty() && !retiredTables.getFirst().freeNextSegment()) {
+      retiredTables.removeFirst();
+    }
+    return !retiredTables.isEmpty();
+  }
+
+  void retireTable(RowTable table) {
+    retiredTables.add(table);
   }
 
   void endReplacement(PartitionRows closed) {

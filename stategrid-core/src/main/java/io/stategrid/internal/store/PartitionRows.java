@@ -36,7 +36,7 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
       RowTable table = tables.removeLast();
       pool.getTableRegistry().removeTable(table);
       if (pool.isWritable()) {
-        table.free();
+        freeTable(table);
       }
     }
     addRowBytes(-rowBytes);
@@ -104,6 +104,10 @@ public abstract sealed class PartitionRows permits CopyRows, ReplicaRows {
   /** Returns the length at which a {@link Segment} is split. */
   int getSegmentSplitLength() {
     return pool.getCapacities().segmentSplitLength();
+  }
+
+  void freeTable(RowTable table) {
+    table.free();
   }
 
   RowTable createTable(int tableId) {

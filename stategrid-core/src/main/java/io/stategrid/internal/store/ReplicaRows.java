@@ -19,6 +19,7 @@ public final class ReplicaRows extends PartitionRows {
   private static final int SAMPLE_SEGMENT_COUNT = 8;
 
   private boolean isKeepingNewerRows;
+  private boolean isRetired;
   private long rowCount;
   private long byteCount;
 
@@ -209,12 +210,30 @@ public final class ReplicaRows extends PartitionRows {
     return byteCount;
   }
 
+  /**
+   * Like {@link #close}, but leaves the memory to {@link MemoryPool#freeRetiredSegment}. Freeing a
+   * million long rows at once would stop the agent for longer than its lease.
+   */
+  public void retire() {
+    isRetired = true;
+    close();
+  }
+
   /** Returns the memory to the pool. Later reads, writes and cursor calls throw. */
   @Override
   public void close() {
     super.close();
     rowCount = 0;
     byteCount = 0;
+  }
+
+  @Override
+  void freeTable(RowTable table) {
+    if (isRetired) {
+      pool.retireTable(table);
+    } else {
+      table.free();
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ final class RowTable {
 
   private long directory;
   private long structureVersion;
+  private int freedPosition;
 
   /** The offset of the root if it is a block of its own, or else 0. */
   private long rootOffset;
@@ -163,16 +164,23 @@ final class RowTable {
   /** Frees all memory. The caller has made the table unreachable for new reads. */
   void free() {
     invalidateReads();
-    int position = 0;
-    while (position < END_POSITION) {
-      long segment = getSegment(position);
-      freeSegment(segment, Integer.MAX_VALUE);
-      position = getRangeEnd(segment, position);
+    while (freeNextSegment()) {}
+  }
+
+  /** Does one step of {@link #free} for a table without readers. Returns whether more are due. */
+  boolean freeNextSegment() {
+    long segment = getSegment(freedPosition);
+    freeSegment(segment, Integer.MAX_VALUE);
+    freedPosition = getRangeEnd(segment, freedPosition);
+    if (freedPosition < END_POSITION) {
+      return true;
     }
+
     freeDirectory(directory);
     if (rootOffset != 0) {
       pool.free(rootOffset);
     }
+    return false;
   }
 
   /** Frees {@code segment}, and the blocks that a copy with {@code newStride} does not need. */

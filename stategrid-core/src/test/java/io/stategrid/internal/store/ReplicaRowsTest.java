@@ -60,6 +60,23 @@ class ReplicaRowsTest {
   }
 
   @Test
+  void retiredRowsLoseTheirChargeAtOnceAndTheirMemoryInSmallSteps() {
+    long startBytes = pool.getAllocatedByteCount();
+    IntStream.range(0, 5_000).forEach(index -> writeRow(RowKey.ofAnyKind(index), 300));
+    long filledBytes = pool.getAllocatedByteCount();
+
+    rows.retire();
+    assertEquals(0, pool.getRowBytes());
+    long previousBytes = filledBytes;
+    for (boolean hasMore = true; hasMore; previousBytes = pool.getAllocatedByteCount()) {
+      hasMore = pool.freeRetiredSegment();
+      assertTrue(previousBytes - pool.getAllocatedByteCount() < filledBytes / 10);
+    }
+
+    assertEquals(startBytes, pool.getAllocatedByteCount());
+  }
+
+  @Test
   void emptyTableKeepsNoSlots() {
     RowKey key = RowKey.ofAnyKind(0);
     long startBytes = pool.getAllocatedByteCount();

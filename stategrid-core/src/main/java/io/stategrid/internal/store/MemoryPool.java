@@ -121,7 +121,10 @@ public final class MemoryPool extends PoolMemory implements AutoCloseable {
     replacements.add(new Replacement(current, next));
   }
 
-  /** Frees one segment of the {@link ReplicaRows#retire retired} rows. Returns whether more are left. */
+  /**
+   * Frees one segment of the {@link ReplicaRows#retire retired} rows. Returns whether more are
+   * left.
+   */
   public boolean freeRetiredSegment() {
     if (!retiredTables.isEmpty() && !retiredTables.getFirst().freeNextSegment()) {
       retiredTables.removeFirst();

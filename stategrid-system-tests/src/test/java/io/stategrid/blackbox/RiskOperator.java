@@ -8,6 +8,7 @@ import io.stategrid.blackbox.Event.Field;
 import io.stategrid.blackbox.Event.Method;
 import io.stategrid.blackbox.Event.Status;
 import io.stategrid.blackbox.Event.Type;
+import io.stategrid.risk.Allowance;
 import io.stategrid.risk.AllowanceControls;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.LimitChange;
@@ -21,11 +22,14 @@ import io.stategrid.risk.WorstCases;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Sets the limits, halts scopes, and reconciles the orders of dead gateways. */
 record RiskOperator(Grid grid, History history) {
   /** A refusal's release may be repeated in the background, and then dies with its process. */
   private static final long RELEASE_WINDOW_NS = 30_000_000_000L;
+
+  private static final long MEMBER_EXPIRY_MS = 6000;
 
   private static RiskScope toRiskScope(Scope scope) {
     return scope.isBook()
@@ -92,13 +96,15 @@ record RiskOperator(Grid grid, History history) {
     List<Event> acceptedOrders =
         LogChecker.selectEvents(orders, order -> order.getStatus() == Status.APPLIED);
     settleOrders(LogChecker.selectEvents(acceptedOrders, order -> order.get(Field.SETTLE_NS) != 0));
+    Predicate<Allowance> isOfHolder =
+        allowance -> allowance.holder().equals(Long.toString(processId));
     for (long book : Scope.BOOK_IDS) {
       List<OrderArguments> workingOrders =
           acceptedOrders.stream()
               .filter(order -> order.get(Field.KEY) == book && order.get(Field.SETTLE_NS) == 0)
               .map(Gateway::toArguments)
               .toList();
-      repeatUntilAnswered(() -> releaseAllowances(book, Long.toString(processId), workingOrders));
+      repeatUntilAnswered(() -> releaseAllowances(book, isOfHolder, workingOrders));
     }
     Retries.sleepMs(500); // Other gateways now compete for whatever the release has freed.
     long lastStartNs = orders.isEmpty() ? 0 : orders.getLast().get(Field.START_NS);
@@ -111,6 +117,13 @@ record RiskOperator(Grid grid, History history) {
                   case REJECTED -> order.get(Field.END_NS) > lastStartNs - RELEASE_WINDOW_NS;
                   default -> order.get(Field.IS_SETTLED) == 0;
                 }));
+
+    // An allowance whose first request was in flight at the kill appears after the first listing.
+    Retries.sleepMs(MEMBER_EXPIRY_MS);
+    Predicate<Allowance> isLate = isOfHolder.and(allowance -> allowance.recordedOrderCount() == 0);
+    for (long book : Scope.BOOK_IDS) {
+      repeatUntilAnswered(() -> releaseAllowances(book, isLate, List.of()));
+    }
   }
 
   /** Returns what the book's worst cases hold beyond its positions. */
@@ -144,12 +157,13 @@ record RiskOperator(Grid grid, History history) {
     return grid.get(Position.TABLE, book, instrument).getValueOrThrow().quantity();
   }
 
-  private void releaseAllowances(long book, String holder, List<OrderArguments> workingOrders) {
+  private void releaseAllowances(
+      long book, Predicate<Allowance> isSelected, List<OrderArguments> workingOrders) {
     AllowanceControls controls = new AllowanceControls(grid);
     controls
         .listAllowances(book)
         .forEach((id, allowance) -> {
-          if (allowance.holder().equals(holder) && controls.revokeAllowance(book, id)) {
+          if (isSelected.test(allowance) && controls.revokeAllowance(book, id)) {
             controls.releaseAllowance(book, id, workingOrders);
           }
         });

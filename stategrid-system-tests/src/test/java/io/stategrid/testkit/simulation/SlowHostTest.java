@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.opentest4j.AssertionFailedError;
 
 /** A slow host harms only its own processes (I21). Five hosts; durations are in simulated time. */
 class SlowHostTest {
@@ -66,6 +68,56 @@ class SlowHostTest {
       String verdict = listVerdicts(slow).getFirst();
       assertTrue(verdict.startsWith("host " + slow.getHostName() + " is slow"), verdict);
       assertTrue(verdict.contains(fault.expectedReason), verdict);
+    }
+  }
+
+  /** About one seed in 16 misses the bound, and the first one ends the test. */
+  @Test
+  @ExpectedToFail(
+      value = "The symptom's report crosses the narrow link, and the successor then awaits a lease",
+      withExceptions = AssertionFailedError.class)
+  void linkThatIsNarrowInBothDirectionsDelaysOthersByUnderHalfASecond() {
+    for (int seed = 1; seed <= 100; seed++) {
+      try (CounterCluster grid = startThreeHosts(seed, 6, Duration.ofMillis(2))) {
+        List<SimulatedProcess> others = new ArrayList<>(grid.cluster.getProcesses());
+        SimulatedHost slow = others.remove(seed % others.size()).getHost();
+        grid.cluster
+            .getNetwork()
+            .limitBandwidth(packet -> packet.crossesBoundaryOf(slow), 2_000_000);
+
+        long latencyNs = measureMaxLatencyNs(grid, others);
+
+        assertTrue(latencyNs < MAX_LATENCY_NS, "seed=" + seed + " latencyNs=" + latencyNs);
+      }
+    }
+  }
+
+  /** Some seeds miss the bound, and the first one ends the test. */
+  @Test
+  @ExpectedToFail(
+      value = "N146: idle traffic fills the link's queue, and no sender slows down",
+      withExceptions = AssertionFailedError.class)
+  void voterRestartsQuicklyBesideNarrowLinkWithLongQueue() {
+    for (int seed = 1; seed <= 60; seed++) {
+      try (CounterCluster grid = startThreeHosts(seed, 60, Duration.ofMillis(1))) {
+        SimulatedProcess slow = grid.cluster.getProcesses().getLast();
+        SimulatedProcess restarted = grid.cluster.getProcesses().getFirst();
+        List<Predicate<Packet>> directions =
+            List.of(packet -> slow.equals(packet.target()), packet -> slow.equals(packet.source()));
+        for (Predicate<Packet> direction : directions) {
+          grid.cluster
+              .getNetwork()
+              .limitBandwidth(direction.and(Packet::isRemote), 1_000_000, 560_000_000);
+        }
+        grid.cluster.runFor(Duration.ofSeconds(3));
+
+        restarted.kill();
+        restarted.start();
+
+        assertTrue(
+            grid.cluster.getScheduler().runUntil(restarted::isReady, 5_000_000_000L),
+            "seed=" + seed);
+      }
     }
   }
 
@@ -128,6 +180,20 @@ class SlowHostTest {
       }
       grid.cluster.runFor(Duration.ofMillis(200));
     }
+  }
+
+  private static CounterCluster startThreeHosts(long seed, int partitionCount, Duration tick) {
+    CounterCluster grid =
+        new CounterCluster(
+            seed,
+            3,
+            builder ->
+                builder
+                    .setPartitionCount(partitionCount)
+                    .setTickInterval(tick)
+                    .setReleaseDelay(null));
+    grid.cluster.runFor(Duration.ofSeconds(1));
+    return grid;
   }
 
   /** The lease outlasts the sudden delay, so that no failure detection moves a primary. */

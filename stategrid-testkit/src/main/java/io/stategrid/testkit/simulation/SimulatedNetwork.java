@@ -74,6 +74,11 @@ public final class SimulatedNetwork {
    * Sends the matching packets through one queue, which drops those that would wait over 100 ms.
    */
   public Rule limitBandwidth(Predicate<Packet> predicate, long bitsPerSecond) {
+    return limitBandwidth(predicate, bitsPerSecond, MAX_QUEUEING_NS);
+  }
+
+  /** The same with a queue that drops the packets that would wait over {@code maxQueueingNs}. */
+  public Rule limitBandwidth(Predicate<Packet> predicate, long bitsPerSecond, long maxQueueingNs) {
     if (bitsPerSecond <= 0) {
       throw new IllegalArgumentException("bitsPerSecond=" + bitsPerSecond + " must be positive");
     }
@@ -82,7 +87,7 @@ public final class SimulatedNetwork {
         predicate,
         packet -> {
           long nowNs = scheduler.getNowNs();
-          if (queueEndNs[0] - nowNs > MAX_QUEUEING_NS) {
+          if (queueEndNs[0] - nowNs > maxQueueingNs) {
             return DROPPED;
           }
           queueEndNs[0] =

@@ -166,9 +166,12 @@ public final class CopyReader implements AutoCloseable {
             : RowLookup.NOT_FOUND;
     boolean hasAnswer =
         result == RowLookup.NOT_FOUND
-            ? DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion, id)
+            ? DirectLookup.tryReadSlot(pool, base, routingKey, row, readTimeNs, baseVersion)
             : result == RowLookup.FOUND;
     if (hasAnswer && getUsedLength() <= row.mappedLength) {
+      if (result == RowLookup.NOT_FOUND && row.isPresent()) {
+        row.slotReaderId = id;
+      }
       return isOpen(base, root);
     }
     row.slotReaderId = 0;

@@ -31,8 +31,7 @@ final class DirectLookup {
 
   /**
    * Reads the located {@code row} from its slot, after the overlay has had no visible write of it.
-   * The row remembers its slot for {@code readerId}. Returns false if the case is not the common
-   * one; the caller must then clear that location.
+   * Returns false if the case is not the common one.
    */
   static boolean tryReadSlot(
       PoolMemory memory,
@@ -40,37 +39,31 @@ final class DirectLookup {
       long routingKey,
       RowData row,
       long readTimeNs,
-      long baseVersion,
-      long readerId) {
+      long baseVersion) {
     long segment = row.segment;
     int stride = Segment.getStride(segment);
-    long poolAddress = memory.getAddress(0);
     long slot = memory.getAddress(row.homeSlotOffset);
     long start = memory.getAddress(segment);
     long end = start + Segment.getLength(segment);
-    long table = memory.getAddress(row.tableOffset);
-    long keyWord = row.keyWord;
-    if (slot < start || slot >= end || stride == 0) {
+    if (slot < start || stride == 0) {
       return false;
     }
-    long header = Slot.getHeaderAcquire(slot);
-    while (!Slot.hasKeyWords(slot, routingKey, keyWord)) {
+    long keyWord = row.keyWord;
+    for (; slot < end; slot += stride) {
+      long header = Slot.getHeaderAcquire(slot);
+      if (Slot.hasKeyWords(slot, routingKey, keyWord)) {
+        row.homeSlotOffset = slot - memory.getAddress(0);
+        return tryCopySlot(memory, slot, header, stride, row, readTimeNs, baseVersion)
+            && isTableUnchanged(memory, row);
+      }
       if (header == Slot.EMPTY) {
         RowLookup.setUnwritten(row);
         // Also after a remembered slot: the structure version rises before a removed row returns.
-        return TableRoot.hasStructureVersion(table, row.structureVersion)
+        return isTableUnchanged(memory, row)
             && PartitionRoot.isPurgeVisible(base, readTimeNs, baseVersion);
       }
-      slot += stride;
-      if (slot >= end) {
-        return false;
-      }
-      header = Slot.getHeaderAcquire(slot);
     }
-    row.homeSlotOffset = slot - poolAddress;
-    row.slotReaderId = readerId;
-    return tryCopySlot(memory, slot, header, stride, row, readTimeNs, baseVersion)
-        && TableRoot.hasStructureVersion(table, row.structureVersion);
+    return false;
   }
 
   private static boolean tryCopySlot(
@@ -82,27 +75,26 @@ final class DirectLookup {
       long readTimeNs,
       long baseVersion) {
     int keyLength = row.getKeyLength();
-    long valueField = Slot.getKeyField(slot);
-    if (keyLength != 0) {
-      if (!Slot.isKeyInline(stride, keyLength)
-          || !Words.areEqual(valueField, row.getKeyBytes(), keyLength)) {
-        return false;
-      }
-      valueField += Words.pad(keyLength);
-    }
-    int valueLength = Slot.getCompleteValueLength(header, keyLength);
+    int valueLength = Slot.getValueLength(header);
     long version = Slot.getVersion(slot);
     long releaseTimeNs = Slot.getReadReleaseTimeNs(slot, version, baseVersion);
     byte[] valueBytes = row.getValueBytes();
-    if (Integer.compareUnsigned(valueLength, valueBytes.length) > 0
-        || valueField + valueLength > slot + stride
-        || releaseTimeNs > readTimeNs) {
+    if (!Slot.isComplete(header, keyLength)
+        || Integer.compareUnsigned(valueLength, valueBytes.length) > 0
+        || Slot.getInlineStride(keyLength, valueLength) > stride
+        || releaseTimeNs > readTimeNs
+        || (keyLength != 0
+            && !Words.areEqual(Slot.getKeyField(slot), row.getKeyBytes(), keyLength))) {
       return false;
     }
     memory.allowPreemption();
-    Words.copyValue(valueField, valueBytes, valueLength);
+    Words.copyValue(Slot.getKeyField(slot) + Words.pad(keyLength), valueBytes, valueLength);
     row.setCopiedVersion(valueLength, version, releaseTimeNs);
     VarHandle.acquireFence();
     return Slot.getHeaderAcquire(slot) == header;
+  }
+
+  private static boolean isTableUnchanged(PoolMemory memory, RowData row) {
+    return TableRoot.hasStructureVersion(memory.getAddress(row.tableOffset), row.structureVersion);
   }
 }

@@ -84,14 +84,10 @@ final class Slot {
     return ((int) header >>> KEY_LENGTH_SHIFT) & 0xFF;
   }
 
-  /**
-   * Returns {@link #getValueLength} if {@code header} has {@code keyLength} and no write is in
-   * progress. Otherwise the result is negative, or exceeds every stride of a segment.
-   */
-  static int getCompleteValueLength(long header, int keyLength) {
-    return ((int) header & (int) (2 * WRITING - 1))
-        - (keyLength << KEY_LENGTH_SHIFT)
-        - VALUE_LENGTH_BIAS;
+  /** Returns whether {@code header} has {@code keyLength}, and no write is in progress. */
+  static boolean isComplete(long header, int keyLength) {
+    return ((int) header & ((int) WRITING | 0xFF << KEY_LENGTH_SHIFT))
+        == keyLength << KEY_LENGTH_SHIFT;
   }
 
   static long getLink(long header) {

@@ -5,6 +5,8 @@ import static io.stategrid.internal.copy.LocalReader.getData;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.internal.copy.LocalReader.Installation;
+import io.stategrid.internal.jit.OutOfLine;
+import io.stategrid.internal.store.CopyReader;
 
 /**
  * Reads the rows of many routing keys. Each routing key has its own proof (I9). Thread-safe, and
@@ -48,9 +50,21 @@ public final class BatchReader {
     for (int index = startIndex; index < endIndex; index++) {
       reader.locateRow(copy, routingKeys[index], getData(rows[index]));
     }
+    loadLocatedRows(copy.rows, rows, startIndex, endIndex);
+  }
+
+  /** Without a store or a branch in these loops, the compiler moves the reader's fields out. */
+  @OutOfLine
+  private static void loadLocatedRows(
+      CopyReader copyReader, Row<?>[] rows, int startIndex, int endIndex) {
+    long sum = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      copy.rows.prefetchLocatedRow(getData(rows[index]));
+      sum += copyReader.loadSlotLines(getData(rows[index]));
     }
+    for (int index = startIndex; index < endIndex; index++) {
+      sum += copyReader.loadQueueLine(getData(rows[index]));
+    }
+    getData(rows[startIndex]).consumeWord(sum);
   }
 
   /** Returns the number of STALE rows. */

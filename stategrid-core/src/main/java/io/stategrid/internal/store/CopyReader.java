@@ -149,8 +149,26 @@ public final class CopyReader implements AutoCloseable {
         (row.slotReaderId == 0
                 ? Segment.loadHomeLines(slot)
                 : Slot.loadLines(slot, Segment.getStride(row.segment)))
-            + UnsafeApi.getLong(PartitionRoot.getQueue(pool.getAddress(row.root))));
+            + loadQueueLine(row));
     Reference.reachabilityFence(this);
+  }
+
+  /**
+   * Loads the cache lines from a located row's slot on. A batch does this and {@link
+   * #loadQueueLine} instead of {@link #prefetchLocatedRow}, each in a loop of its own: the fewer
+   * instructions a row takes, the more misses overlap. The caller must use the result.
+   */
+  public long loadSlotLines(RowData row) {
+    long sum = Segment.loadHomeLines(memory.getAddress(row.homeSlotOffset));
+    Reference.reachabilityFence(this);
+    return sum;
+  }
+
+  /** Loads the cache line of a located row's queue. The caller must use the result. */
+  public long loadQueueLine(RowData row) {
+    long word = UnsafeApi.getLong(PartitionRoot.getQueue(memory.getAddress(row.root)));
+    Reference.reachabilityFence(this);
+    return word;
   }
 
   /** Does what {@link #read} does, any time after this reader's {@link #locateRow}. */

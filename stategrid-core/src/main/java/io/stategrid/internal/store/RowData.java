@@ -240,7 +240,7 @@ public final class RowData {
   }
 
   /** Keeps the JIT compiler from removing a load whose only purpose is to fill the cache. */
-  void consumeWord(long word) {
+  public void consumeWord(long word) {
     consumedWord = word;
   }
 

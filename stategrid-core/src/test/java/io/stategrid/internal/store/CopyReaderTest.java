@@ -184,6 +184,7 @@ class CopyReaderTest {
         long readRoot = count % 10 == 0 ? random.nextLong() : root;
         reader.locateRow(readRoot, key.routingKey(), key.selectIn(row));
         reader.prefetchLocatedRow(row);
+        row.consumeWord(reader.loadSlotLines(row));
         if (reader.read(readRoot, key.routingKey(), row, random.nextInt(9000), 0)) {
           assertTrue(row.getValueLength() <= RowData.MAX_VALUE_LENGTH);
         }

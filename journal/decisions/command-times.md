@@ -14,6 +14,8 @@ differences below a fifth mean little. In the second 20M run one member copied o
 
 `import` and `export` were silent for up to a minute, and now name their step every 5 s.
 
+A later run on four cores is in [the release check](release-check.md#command-times).
+
 ## The fixed cost
 
 At 10,000 rows every command is its start: about 5,400 classes, the key derivation (0.25 s), and the join. Three alternating runs of `halt --firm`:

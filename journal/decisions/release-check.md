@@ -13,7 +13,7 @@ All 15 parts passed at `fdd96266`, in 507 s on four cores.
 | --- | --- |
 | README | In a fresh clone: the demo on two cores with no violation, and both examples with the stated output |
 | Getting started | The install into an empty `io/stategrid`, with sources and Javadoc; the archive's demo; the page's project outside the checkout, with its test, a `kill -9` and a restart |
-| The manual of 0.3 | Its README example, its project, the Java fragments of its user pages, its trial cluster, its sample file and its nightly stop. Only the changelog's `risk.execution_log` was added. Its benchmark, scenario and checker examples did not run. |
+| The manual of 0.3 | Its README example, its project, the Java fragments of its user pages, its trial cluster, its sample file and its nightly stop. Only the changelog's `risk.execution_log` was added. Its scenario files are valid; its benchmark and checker examples did not run. |
 | Position files, for each of 0.1, 0.2 and 0.3 | The release imports and exports 2,000 positions and stops. After the upgrade the export is equal, and an order passes after `import --overwrite --as-of`. The release's export also loads into a new cluster. |
 | Mixed versions, for each | A member and a command of either release are refused by the other's cluster, and the log names the protocol version. The release refuses an upgraded directory. |
 | Rows, for each | An application's table, positions, open orders and execution ids, from snapshots and from log entries. The books refuse orders until `reconcile --confirm`, and a halted one stays halted. |
@@ -30,7 +30,7 @@ The demo on two cores is right but slow: 71% of its reads were local, and its up
 | Bad input | `set-limit --create` with an option of a desk exited with 2, but had created the book. | `LimitChange.checkScopeKind` runs first. A desk's name is still registered if one of its books then proves unknown; a name alone has no effect. |
 | Bad input | The audit archive had mode 0755, unlike every other file with positions. `--timeout 0s` was reported as `join_timeout`, and a file as the archive as a `FileAlreadyExistsException`. | It is created with 0700, and both errors name the argument. |
 | The archive | `--version` printed `0.1.0-SNAPSHOT`, as every release would. | It names the release. The Maven version stays, because a new one would break each user's `pom.xml` for no gain. |
-| Comparing `javap -public` of 0.3 and 0.4 | `SimulatedDisk.copy`, which the manual still listed, and two methods of `BookLoad` had gone without a changelog row. | Rows with steps. No command-line option had gone. |
+| Comparing `javap -public` of 0.3 and 0.4 | `SimulatedDisk.copy`, which the manual still listed, two methods of `BookLoad` and three of `HistoryRecorder` had gone without a changelog row. | Rows with steps. No command-line option had gone. |
 | The install | It ran Error Prone and compiled the tests: 193 s. | The page passes `-Dquick -Dmaven.test.skip`: 34 s. Other work shared the cores in both runs. |
 | Reading the manual | It said that `stop` counts a closed port as an exit, the opposite of the code; named a deleted test; and called the data directories the only backup. | Corrected. The figures of earlier commits moved to [the journal](earlier-figures.md). |
 
@@ -59,7 +59,7 @@ Seconds, one run each, with two members and the command on four cores of a busy 
 | `scan`; `export` | 2.6; 3.5 | 23; 44 |
 | `import`; with `--overwrite` | 5.2; 3.6 | 70; 80 |
 
-The guess was that `import` had one hot spot left. A profile at 6M rows showed none: parsing takes 8 s of 28, spread over many checks, of which the largest is a quarter, and loading takes 16 s, during which
+The guess was that `import` had one hot spot left. A profile at 6M rows showed none: parsing takes 8 s of 28, spread over many checks, of which the largest is under a third, and loading takes 16 s, during which
 the command waits for the two members on the same cores. `--overwrite` adds a copy of all positions, for the comparison. Parsing in parallel with the load would save under a third, but the whole file must be valid before the first row is loaded. So nothing changed.
 
 A class data archive was tried again for `halt`: 1.2 to 1.3 s instead of 1.6 to 1.9 in three alternating runs, but 3.4 s for the run that creates it. It stays [rejected](command-times.md#the-fixed-cost).

@@ -52,5 +52,7 @@ queue admitted all windows at once, and then most partitions had one request in 
 
 ## What is left
 
+The memory of 3 s and the estimate of the queue time were [later replaced](refusals-with-capacity.md), and sessions now refuse on the submitting thread.
+
 A fill still takes 120 ms under this overload, and the first second's backlog is accepted by design. Refusing a call costs the agent a visit; a session could refuse it
 on the submitting thread. A successor's first burst is still one whole window from each caller.

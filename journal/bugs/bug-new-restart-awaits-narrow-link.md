@@ -11,4 +11,5 @@
   100 ms, two restarts were ready after 2.5 and 3.2 s, including the start of the JVM.
 - **What remains:** With a queue of 560 ms each way, one restart took 17 s, and two had not ended after 30 s, on cores that other work disturbed.
   The idle frames and heartbeats alone exceed that link, which lost 70% of its packets: no sender slows down for a congested host.
+  `SlowHostTest.voterRestartsQuicklyBesideNarrowLinkWithLongQueue` is expected to fail: 5 of 16 simulated restarts took 5.2 to 18.6 s.
 - **Untried lead:** With 20% loss on that link, such a restart left 19 partitions inactive until its repair, in 1 of 4 cases.

@@ -30,6 +30,8 @@ need no new rule. A caller in the blocked process reads the reports from its loo
 
 The watchdog counts at most 50 ms for each poll, so a pause of the whole process is not held against a call.
 
+Nor is [the wait for a core](starvation.md#a-starved-processor-call).
+
 With five members in one JVM and default settings, spinning calls of 1 s, 2 s and for ever each ran once. Another member's
 caller had `REJECTED` after 513 to 610 ms. Calls of 100 and 300 ms ran two to four times, and ended as applied or cancelled.
 

@@ -68,6 +68,19 @@ presumably because its successor needs the slow primary's log. The simulation bo
 replicas above a fixed 150,000 updates/s, [with no measured gain](placement.md#balancing-by-load). `PrimaryShifter` isolates a hot partition too, at any rate and without
 copies. It now moves nothing unless half of the owners are lightly loaded, which replaces its [bound on a successor's share](saturation.md#bounding-a-successors-share).
 
+## Stalls on saturated cores
+
+Runs on a saturated machine took the primaries from healthy hosts. [The stall rule now requires spare capacity elsewhere](starvation.md#the-stall-verdict).
+
+## The bound beside a narrow link
+
+Of 700 seeds with `--faults SLOW_HOST`, three had an update above 500 ms (561, 674 and 700), all with a link that is narrow in both directions. The traces show two waits.
+The verdict came 350 to 540 ms after the fault, since a host reports its own links, through their full queue. The proposed epochs of the slow host's partitions then stayed
+inactive for at least 165 to 200 ms, presumably for its lease, which late renewals lengthen. A report by the other end of each link would shorten the first wait; I did not build it.
+`SlowHostTest.linkThatIsNarrowInBothDirectionsDelaysOthersByUnderHalfASecond` is expected to fail.
+
+The passing cases at 4 Mbit/s take 330 and 433 ms. They are deterministic: the latency and the hash of all packets were identical with 2, 4 and 32 processors, and with random identity hashes.
+
 ## What is left
 
 - Saturation is still a second signal, with `PrimaryShifter` as a second planner. On busy cores it still moves primaries while a minority of the owners is saturated.

@@ -44,6 +44,10 @@ final class Candidacy {
   private int pauseCount;
   private long pauseLimitStartNs = Long.MAX_VALUE;
   private long lastPauseEndNs;
+  private long writerPauseExpiryNs = Long.MIN_VALUE;
+
+  /** The previous writer paused too, so the cause is the host, and another handover is useless. */
+  private boolean hasInheritedPauses;
 
   private long reportedWriterId;
   private int reportedPriority;
@@ -102,12 +106,21 @@ final class Candidacy {
     lastPauseEndNs = context.getNowNs();
   }
 
+  /** Records that a sibling is pausing while it writes the host's copy. */
+  void recordWriterPause() {
+    writerPauseExpiryNs = context.getNowNs() + 2 * MAX_PAUSE_INTERVAL_NS;
+  }
+
   int computePriority() {
     long nowNs = context.getNowNs();
     pauseCount = nowNs - lastPauseEndNs > MAX_PAUSE_INTERVAL_NS ? 0 : pauseCount;
-    pauseLimitStartNs =
-        pauseCount == PAUSE_LIMIT ? Math.min(pauseLimitStartNs, nowNs) : Long.MAX_VALUE;
-    boolean keepsPausing = pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
+    if (pauseCount < PAUSE_LIMIT) {
+      pauseLimitStartNs = Long.MAX_VALUE;
+    } else if (pauseLimitStartNs == Long.MAX_VALUE) {
+      pauseLimitStartNs = nowNs;
+      hasInheritedPauses = nowNs < writerPauseExpiryNs;
+    }
+    boolean keepsPausing = !hasInheritedPauses && pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
     if (isWithdrawn) {
       return 0;
     }

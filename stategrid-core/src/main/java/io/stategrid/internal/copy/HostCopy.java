@@ -309,6 +309,9 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
       directory.refreshCopies(knownState, 0);
     }
     directory.observeLeader(wasPaused, gapNs);
+    if (current != null && current.isPausing() && !current.hasEnded()) {
+      candidacy.recordWriterPause();
+    }
     election.updateRole(knownState, isStallReported || reader.hasSeenStall());
     isStallReported = false;
     applyRole();

@@ -195,6 +195,18 @@ class HostCopyTest {
   }
 
   @Test
+  void successorThatPausesLikeItsPredecessorKeepsTheCopy() {
+    startClients(3, _ -> {});
+    long takeoverCount = sumStatistic("copy_takeovers");
+    for (int second = 0; second < 70; second++) {
+      listWriters(host).forEach(writer -> writer.pause(200 * MILLISECOND_NS));
+      grid.cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    assertEquals(takeoverCount + 1, sumStatistic("copy_takeovers"));
+  }
+
+  @Test
   void repeatedLongPausesLeaveOneMapping() {
     startClients(3, _ -> {});
     for (int value = 2; value < 7; value++) {

@@ -1,0 +1,65 @@
+# A shortage of CPU time must not cause more work
+
+## Problem
+
+Five rules took a late thread for a defective one. On saturated cores each made the shortage worse, or ended the run.
+
+| Rule | What was seen |
+| --- | --- |
+| A host that stalls is slow | In `medium-faults.yaml`, before any fault, one host lost all 10 primaries to one other host, which then had twice its share. |
+| A call of 500 ms is blocked | Loading `full-packed.yaml` at a tenth of its load failed, because the processor was suspended. |
+| A join ends after `join_timeout` | 240 processes took 115 to 135 s, and the default is 120 s. |
+| A writer that is silent for 250 ms is replaced | 4,599 takeovers of a copy on 60 hosts in 7 minutes |
+| A writer that keeps pausing for 30 s hands over | 8 hosts imported 1,329 partitions, about 22 whole copies, in 3 minutes. |
+
+## The stall verdict
+
+The rule compared a host with the median, but confirmed only that its value had been above 6% for 3 s. On saturated cores that holds for every host, so a single plan in which one was an outlier
+sufficed. It also never asked whether the others could take the work.
+
+- The 3 s now count from when the host became an outlier.
+- They restart while more than half of the other hosts report themselves busy in their acks. `PrimaryShifter` already had such a rule.
+- A slow host's partitions are divided between its backups, and stay where a failover has put them. A backup's load thus rises by half, instead of doubling.
+
+| Simulation of 5 hosts; pauses of 40 ms, five a second | Before | After |
+| --- | --- | --- |
+| One host pauses; primaries of each host | 0, 2, 2, 2, 4 | 0, 2, 2, 3, 3 |
+| All are saturated, and one pauses | A verdict | Nothing moves |
+| All are saturated, and all pause | Nothing moves | Nothing moves |
+
+**Wrong guess:** that equal stalls on all hosts would reproduce it. Both ends of a link measure its stalls, so their values stay close. The cost is that `status` names no stalling host while most others are busy.
+
+I rejected the same condition for a slow disk or link: such a host delays every update of its partitions by far more than a busy successor does.
+
+`PrimaryShifter` is unchanged. It moved no primary in `medium-peak.yaml`, where all owners are saturated, and 1 and 2 in `medium-orders.yaml` and `medium-maintenance.yaml`. After the faults of `medium-faults.yaml` it moved 17 in 5 s,
+between owners of which about half were saturated. Whether those moves helped was not measured.
+
+## A starved processor call
+
+After the first 25 ms of a call, each poll reads the agent's state and CPU time from `/proc`. A sleeping thread's time counts in full. A runnable one's counts up to 50 ms plus four times its CPU time.
+So a call that never sleeps, and needs under 90 ms of CPU time, is never cancelled. An endless loop is treated as before if it gets a quarter of a core, and proportionally later otherwise.
+
+| Option | Why not |
+| --- | --- |
+| CPU time alone | A sleeping call would never count. A loop beside one busy thread would take twice as long to reject. |
+| `Thread.getState` | A thread in a blocking native call is `RUNNABLE`. |
+| Subtract the run-queue wait of `schedstat` | The kernel adds a wait only when it has ended. |
+
+In the simulator, a call of 1.5 s with 5% of a core was rejected before, and is applied now. With half a core it is still rejected. The next run of `full-packed.yaml` loaded all keys.
+
+## A slow join
+
+`join_timeout` now counts from the last progress: a first answer, a coordinator, or a new maximum of the members, active partitions and readable partitions together. A maximum is bounded, so a flapping
+cluster still times out. With `join_timeout=25s`, 32 processes on 4 cores joined, although one of them had waited for 29 s. The 240 joined in 135 s.
+
+## The writer of a host's copy
+
+The process that works is the one that looks late, and its sleeping siblings look healthy. Each takeover imports the whole copy, and starts the JIT compiler's work anew in another process.
+
+| Change | Simulation | Before | After |
+| --- | --- | --- | --- |
+| Each expiry doubles the timeout, until a writer is punctual for 500 ms | Takeovers in 10 s, if every writer pauses for 380 of 400 ms | 25 | 4 |
+| Pauses that follow the previous writer's do not count | Handovers in 70 s, if every writer pauses for 200 ms a second | 2, one every 33 s | 1 |
+
+My first design doubled the timeout whenever two successive writers fell silent. `HostCopyTest.repeatedLongPausesLeaveOneMapping` rightly forbids that: there each takeover restores the reads.
+The cost is that a real pause during a shortage makes the host's reads remote for up to 8 s. An exit is still detected at once.

@@ -31,7 +31,7 @@ sufficed. It also never asked whether the others could take the work.
 
 I rejected the same condition for a slow disk or link: such a host delays every update of its partitions by far more than a busy successor does.
 
-`PrimaryShifter` is unchanged. It moved no primary in `medium-peak.yaml`, where all owners are saturated, and 1 and 2 in `medium-orders.yaml` and `medium-maintenance.yaml`. After the faults of `medium-faults.yaml` it moved 17 in 5 s,
+`PrimaryShifter` is unchanged. It moved no primary in `medium-peak.yaml`, where all owners are saturated, and 1 and 2 in `medium-orders.yaml` and `medium-maintenance.yaml`. After the faults of `medium-faults.yaml`, it and a stall verdict moved 20 in 5 s,
 between owners of which about half were saturated. Whether those moves helped was not measured.
 
 ## A starved processor call

@@ -197,13 +197,8 @@ class HostCopyTest {
   @Test
   void successorThatPausesLikeItsPredecessorKeepsTheCopy() {
     startClients(3, _ -> {});
-    long takeoverCount = sumStatistic("copy_takeovers");
-    for (int second = 0; second < 70; second++) {
-      listWriters(host).forEach(writer -> writer.pause(200 * MILLISECOND_NS));
-      grid.cluster.runFor(Duration.ofSeconds(1));
-    }
 
-    assertEquals(takeoverCount + 1, sumStatistic("copy_takeovers"));
+    assertEquals(1, countTakeoversUnderPauses(200, 1000, 70));
   }
 
   @Test
@@ -313,13 +308,9 @@ class HostCopyTest {
   @Test
   void takeoversEndIfEveryWriterIsStarved() {
     startClients(4, _ -> {});
-    long takeoverCount = sumStatistic("copy_takeovers");
-    for (int step = 0; step < 25; step++) {
-      listWriters(host).forEach(writer -> writer.pause(380 * MILLISECOND_NS));
-      grid.cluster.runFor(Duration.ofMillis(400));
-    }
 
-    long starvedCount = sumStatistic("copy_takeovers") - takeoverCount;
+    long starvedCount = countTakeoversUnderPauses(380, 400, 25);
+
     assertTrue(starvedCount <= host.getProcesses().size(), "starvedCount=" + starvedCount);
     grid.cluster.runFor(Duration.ofSeconds(2));
     SimulatedProcess reader = getReader();
@@ -478,6 +469,16 @@ class HostCopyTest {
   }
 
   /** Adds members without replicas to the host, and lets their roles settle. */
+  /** Pauses whichever processes write a copy for {@code pauseMs}, once in each period. */
+  private long countTakeoversUnderPauses(long pauseMs, long periodMs, int periodCount) {
+    long startCount = sumStatistic("copy_takeovers");
+    for (int period = 0; period < periodCount; period++) {
+      listWriters(host).forEach(writer -> writer.pause(pauseMs * MILLISECOND_NS));
+      grid.cluster.runFor(Duration.ofMillis(periodMs));
+    }
+    return sumStatistic("copy_takeovers") - startCount;
+  }
+
   private void startClients(int count, Consumer<GridConfig.Builder> clientConfigurer) {
     configurer = config -> clientConfigurer.accept(config.setOwnPartitions(false));
     for (int i = 0; i < count; i++) {

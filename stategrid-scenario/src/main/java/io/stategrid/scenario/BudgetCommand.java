@@ -23,7 +23,9 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Measures the CPU time of a read, an update and an idle process.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class BudgetCommand extends RunnerCommand {
-  @Parameters(paramLabel = "ROW", description = "read, update, idle or blocking (default: all).")
+  @Parameters(
+      paramLabel = "ROW",
+      description = "read, batch, update, idle or blocking (default: all).")
   List<String> rowNames = new ArrayList<>();
 
   @Option(

@@ -13,6 +13,10 @@ enum BudgetRow {
       new Figure("CPU ns per local read", "/read_cpu_ns", 1),
       new Figure("generator and checks, ns on top", "/read_generator_cpu_ns", 1),
       new Figure("local reads, %", "/local_read_share", 100)),
+  BATCH(
+      new Figure("CPU ns per read in a batch of 32", "/read_cpu_ns", 1),
+      new Figure("one batch, p50 us", "/read_p50_us", 1),
+      new Figure("local reads, %", "/local_read_share", 100)),
   UPDATE(
       new Figure("CPU us per update, all processes", "/update_cpu_ns", 1e-3),
       new Figure("of that, caller and generator", "/update_caller_cpu_ns", 1e-3),

@@ -23,10 +23,11 @@ import quickfix.mina.NetworkingOptions;
 /**
  * The gateway's own keys in a QuickFIX/J settings file.
  *
- * @param maxAllowance lets the gateway check orders in listed books in microseconds, instead of two
- *     round trips. It is 0 by default, because it needs a copy of all positions, and withholds that
- *     amount from other processes. Set it if order latency matters; see
- *     journal/decisions/report-pipeline.md.
+ * @param maxAllowance lets the gateway check orders in listed books in about 5 us, instead of
+ *     milliseconds for a round trip and the sums of the parents. It is 0, for off, by default,
+ *     because it needs a copy of all positions, and withholds up to that amount from other
+ *     processes until the gateway or its successor returns it. Set it if order latency matters; see
+ *     journal/decisions/report-pipeline.md and journal/decisions/allowances.md.
  */
 record GatewaySettings(
     SessionID sessionId, Set<Long> books, Duration statementTimeout, long maxAllowance) {

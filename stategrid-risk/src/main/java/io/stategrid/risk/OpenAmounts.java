@@ -80,9 +80,8 @@ final class OpenAmounts {
     if (totals.getInt(LEVEL_COUNT) != levels.getLevelCount()) {
       totals.setInt(LEVEL_COUNT, levels.getLevelCount());
     }
-    levels.computeAmounts(context, markPrice);
-    long increaseChange = levels.getAmount(1) - totals.getLong(INCREASE);
-    long decreaseChange = levels.getAmount(-1) - totals.getLong(DECREASE);
+    long increaseChange = levels.computeAmount(context, markPrice, 1) - totals.getLong(INCREASE);
+    long decreaseChange = levels.computeAmount(context, markPrice, -1) - totals.getLong(DECREASE);
     if (increaseChange == 0 && decreaseChange == 0) {
       return false;
     }

@@ -35,8 +35,6 @@ final class PriceLevels {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long instrument;
   private int levelCount;
-  private long increaseAmount;
-  private long decreaseAmount;
 
   private PriceLevels() {}
 
@@ -66,29 +64,18 @@ final class PriceLevels {
   }
 
   /**
-   * Values the orders for {@link #getAmount}, in one pass. Each counts at the greater of its price
-   * and the magnitude of {@code markPrice}.
+   * Returns by how much the orders can increase ({@code direction} 1) or decrease (-1) the
+   * exposure. Each counts at the greater of its price and the magnitude of {@code markPrice}.
    */
-  void computeAmounts(ProcessorContext context, long markPrice) {
-    long minPrice = Math.absExact(markPrice);
-    long buyAmount = 0;
-    long sellAmount = 0;
+  long computeAmount(ProcessorContext context, long markPrice, int direction) {
+    int side = markPrice < 0 ? -direction : direction;
+    long sum = 0;
     for (int index = 0; index < levelCount; index++) {
-      long quantity = getQuantity(index);
-      long price = Math.max(getPrice(index), minPrice);
-      long amount =
-          Valuation.computeOrderValue(context, instrument, Math.absExact(quantity), price);
-      long sellMask = quantity >> (Long.SIZE - 1); // A branch on the side would be mispredicted.
-      buyAmount = Math.addExact(buyAmount, amount & ~sellMask);
-      sellAmount = Math.addExact(sellAmount, amount & sellMask);
+      long quantity = Math.max(0, getQuantity(index) * side);
+      long price = Math.max(getPrice(index), Math.absExact(markPrice));
+      sum = Math.addExact(sum, Valuation.computeOrderValue(context, instrument, quantity, price));
     }
-    increaseAmount = markPrice < 0 ? sellAmount : buyAmount;
-    decreaseAmount = markPrice < 0 ? buyAmount : sellAmount;
-  }
-
-  /** Returns by how much the orders can increase ({@code direction} 1) or decrease the exposure. */
-  long getAmount(int direction) {
-    return direction > 0 ? increaseAmount : decreaseAmount;
+    return sum;
   }
 
   /** Returns the positive quantity of the buys ({@code side} 1) or of the sells (-1). */

@@ -51,7 +51,7 @@ The changes were not measured one by one. These runs had three processes on thre
 | The sums, the wait and the ticks | 5,000 | 82% | 77% | 7.2 us | 4,995 |
 | The stack, at half of the reads | 4,000 | 95% | 93% | 6.6 us | 5,002 |
 
-The local share of orders now follows that of reads. The grid's other threads, mainly this agent, still took 0.19 cores in each process, and the sums were the largest part of its profile. Untried: deriving the desks' sums from the firm's, and one sum for each host.
+The local share of orders now follows that of reads. The grid's other threads, mainly this agent, still took 0.19 cores in each process, and the sums were the largest part of its profile. [The next steps](order-cost.md) halved that.
 With 8 holders, at least 870 of 900 of a book's or the firm's limit is used.
 
 ## Wrong guesses

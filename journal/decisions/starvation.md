@@ -63,3 +63,39 @@ The process that works is the one that looks late, and its sleeping siblings loo
 
 My first design doubled the timeout whenever two successive writers fell silent. `HostCopyTest.repeatedLongPausesLeaveOneMapping` rightly forbids that: there each takeover restores the reads.
 The cost is that a real pause during a shortage makes the host's reads remote for up to 8 s. An exit is still detected at once.
+
+On real processes, 8 hosts of four on 4 cores imported 1,329 partitions with only the first change, and 702 with both. Each is one run on a busy machine, and both served under 1% of their reads locally.
+So these rules remove wasted work, but do not create the missing CPU time.
+
+## 240 processes on one machine
+
+`full-packed.yaml` still misses its target. One untuned run at `801f488f` and a quarter of the load joined in 135 s, loaded in 95 s, and then served 0.1 to 2.6% of its reads locally. It preceded both changes of the writer.
+The machine's vCPUs waited for 68 s of its 435.
+
+| Stage | Agents, cores | Optimizing compilers, cores |
+| --- | --- | --- |
+| Joining | 10 to 16 | 5 to 8.5 |
+| Loading | 12 to 23 | 4 to 5 |
+
+The machine is thus saturated before the first read. A profile of 32 processes on 4 cores, while they loaded, shows cold code and no dominant method:
+
+| Part | Share of the CPU time, % |
+| --- | --- |
+| The optimizing compiler; the first-tier compiler | 33; 10 |
+| Agents without a role; relays; owners | 15; 11; 11 |
+| The log's two threads; the timestamp thread; the watchdog | 7; 3; 3 |
+
+Only 13 to 23% of an agent's samples were in optimized code, against 55% in interpreted or first-tier code for agents without a role and owners. Applying frames took 18% of a relay, so the 60 copies are not yet the limit.
+
+| Memory, at a quarter of the load | GiB |
+| --- | --- |
+| Anonymous mappings of 3 to 100 MiB: mostly `malloc` arenas, and the owners' rows | 48 |
+| 60 copies | 26 |
+| Heaps | 19 |
+| Smaller mappings; compiled code; class archives | 7; 4; 3 |
+| Rings | 5 |
+| Total | 112 |
+
+The runner now divides 24 GiB of heap reserve between a machine's workers, 102 MiB each instead of 896, and the kernel killed none. **Wrong guess:** that the heaps were the largest part.
+A JVM has a dozen arenas of 5 to 25 MiB, far more than native memory tracking shows in use, presumably from the compiler threads' peaks. With 32 processes, one run each, those mappings took 5.5 GiB if each JVM saw 32 processors,
+4.2 if it saw 4, and 3.1 with 32 and `-XX:TrimNativeHeapInterval=10000`. That flag would save about 18 GiB of 112. The runner does not set it, because an untuned worker has no option but its heap size.

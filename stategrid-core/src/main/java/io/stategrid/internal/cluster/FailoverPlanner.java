@@ -315,6 +315,7 @@ final class FailoverPlanner {
     rank += assignment.proposed().stream().anyMatch(set -> set.primary().equals(replica)) ? 8 : 0;
     rank += member.state() == MemberState.LEAVING ? 4 : 0;
     rank += detector.isQuarantined(member.memberId()) ? 1 : 0;
+    rank = 2 * rank + (primaryLoads.isCold(member.nodeId()) ? 1 : 0);
     return ((long) rank << LOAD_BIT_COUNT) + primaryLoads.getLoad(member.nodeId());
   }
 

@@ -244,6 +244,7 @@ final class MigrationPlanner {
             member -> isReady(partitionId, active, member) && !detector.isSlow(member.memberId()))
         .min(
             Comparator.comparing(isAvoided::test)
+                .thenComparing(member -> primaryLoads.isCold(member.nodeId()))
                 .thenComparing(member -> !target.contains(member))
                 .thenComparing(member -> !target.getFirst().equals(member))
                 .thenComparingLong(member -> primaryLoads.getLoad(member.nodeId())))
@@ -322,7 +323,7 @@ final class MigrationPlanner {
     boolean isFast =
         reports.isLight(partitionId, active, successor.toReplicaId())
             || detector.isSlow(active.primary().memberId());
-    if ((primaryLoads.getLoad(successor.nodeId()) == 0 && isLoading(successor))
+    if ((primaryLoads.isCold(successor.nodeId()) && isLoading(successor))
         || reports.isCongested(partitionId, active, successor.toReplicaId())
         || (previousNs != null && !(isFast && nowNs - previousNs >= HANDOFF_INTERVAL_NS))) {
       return false;

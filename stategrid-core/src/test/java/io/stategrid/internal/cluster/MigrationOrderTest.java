@@ -90,6 +90,24 @@ final class MigrationOrderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupThatIsAlreadyAPrimaryIsPreferredAsSuccessor(boolean isGraceful) {
+    sibling.isCongested = true;
+    owner.kill();
+    cluster.waitUntil(() -> countSets(sibling) == 24, 5_000);
+    cluster.runFor(500);
+    Node lost = cluster.getPrimary(0);
+    if (isGraceful) {
+      lost.agent.requestLeave();
+    } else {
+      lost.kill();
+    }
+
+    cluster.waitUntil(() -> cluster.countPrimaries(lost) == 0, 1_000);
+    assertEquals(0, cluster.countPrimaries(sibling));
+  }
+
   @Test
   void addedHostLoadsItsCopyBeforeAnyReplica() {
     Node added = cluster.addProcess(3);

@@ -26,6 +26,9 @@ final class MigrationPlanner {
   /** About the time in which a JVM compiles the code that its first primary role has made hot. */
   private static final long BUSY_HANDOFF_INTERVAL_NS = 2_000_000_000;
 
+  /** From this many roles on, a successor is busy for lack of CPU time, as the others are too. */
+  private static final int WARM_ROLE_COUNT = 3;
+
   /** The limits hold for this many partitions. With more, each is smaller, so more move at once. */
   private static final int REFERENCE_PARTITION_COUNT = 64;
 
@@ -322,6 +325,7 @@ final class MigrationPlanner {
     Long previousNs = handoffTimesNs.get(successor.memberId());
     boolean isFast =
         reports.isLight(partitionId, active, successor.toReplicaId())
+            || primaryLoads.getInitialCount(successor.nodeId()) >= WARM_ROLE_COUNT
             || detector.isSlow(active.primary().memberId());
     if ((primaryLoads.isCold(successor.nodeId()) && isLoading(successor))
         || reports.isCongested(partitionId, active, successor.toReplicaId())

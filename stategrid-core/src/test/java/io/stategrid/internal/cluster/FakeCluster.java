@@ -58,6 +58,7 @@ final class FakeCluster {
     /** The sum of its primaries' loads above which this process is saturated. */
     int capacity = Integer.MAX_VALUE;
 
+    boolean isBusy;
     boolean isCongested;
 
     Node(int hostIndex, int index) {

@@ -186,7 +186,7 @@ final class FakeDataPlane implements DataPlane {
     if (process.isCongested) {
       return LoadLevel.CONGESTED;
     }
-    return computeUtilization() > 0.8 ? LoadLevel.BUSY : LoadLevel.LIGHT;
+    return process.isBusy || computeUtilization() > 0.8 ? LoadLevel.BUSY : LoadLevel.LIGHT;
   }
 
   private int getLoad(Role role) {

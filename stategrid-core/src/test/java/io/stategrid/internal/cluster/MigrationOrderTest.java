@@ -53,14 +53,15 @@ final class MigrationOrderTest {
   }
 
   @Test
-  void busyOwnerReceivesOnePrimaryRoleEveryTwoSeconds() {
-    sibling.capacity = 1_100;
+  void busyOwnerReceivesItsFirstPrimaryRolesTwoSecondsApart() {
+    sibling.isBusy = true;
     owner.kill();
     cluster.waitUntil(() -> cluster.countPrimaries(sibling) == 1, 20_000);
 
     cluster.runFor(1_900);
     assertEquals(1, cluster.countPrimaries(sibling));
     cluster.waitUntil(() -> cluster.countPrimaries(sibling) == 2, 300);
+    cluster.waitUntil(() -> cluster.countPrimaries(sibling) == 8, 4_000);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@
 
 Reads are the largest cost of `medium.yaml`: 9 cores for `tryRead`, at over 500 ns each with their field accesses. The targets are 280 ns, and 100 ns in a batch
 of 32. **Both are missed.** The steps below gain about a tenth, and this entry shows why no more was found.
+[cache-miss.md](cache-miss.md) explains the wait for the slot.
 
 ## Method
 

@@ -40,6 +40,9 @@ final class ResultSender {
   /** Longer than a result takes. Otherwise an empty queue would admit all windows at once. */
   private static final long DRAIN_SMOOTHING_NS = 200_000_000;
 
+  /** A queue that empties this often consists of bursts. Smaller windows would only add idle time. */
+  private static final long MAX_BURST_NS = 100_000_000;
+
   /** One slow duty cycle overestimates the queue, and must not stop an ordinary load. */
   private static final int MIN_WINDOW_SCALE = 16;
 
@@ -69,6 +72,7 @@ final class ResultSender {
   private long halvedTimeNs;
   private long meanDrainTimeNs;
   private long drainSampleTimeNs;
+  private long emptyQueueTimeNs;
   private int windowScale = ResultRecord.WHOLE_SHARE;
 
   ResultSender(MemberContext context) {
@@ -168,8 +172,10 @@ final class ResultSender {
   void setDrainTimeNs(long drainTimeNs) {
     long elapsedNs = Math.min(context.getNowNs() - drainSampleTimeNs, DRAIN_SMOOTHING_NS);
     drainSampleTimeNs = context.getNowNs();
+    emptyQueueTimeNs = drainTimeNs == 0 ? drainSampleTimeNs : emptyQueueTimeNs;
+    long sampleNs = drainSampleTimeNs - emptyQueueTimeNs > MAX_BURST_NS ? drainTimeNs : 0;
     meanDrainTimeNs +=
-        (long) ((double) (drainTimeNs - meanDrainTimeNs) * elapsedNs / DRAIN_SMOOTHING_NS);
+        (long) ((double) (sampleNs - meanDrainTimeNs) * elapsedNs / DRAIN_SMOOTHING_NS);
     long targetNs =
         Math.max(MIN_TARGET_DRAIN_TIME_NS, TARGET_DRAIN_TICK_COUNT * context.getTickIntervalNs());
     long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(meanDrainTimeNs, targetNs);

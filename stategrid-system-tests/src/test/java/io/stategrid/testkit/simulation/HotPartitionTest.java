@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Test;
 /** What a backlog or a stall of one partition costs the other calls to its primary. */
 class HotPartitionTest {
   private static final int SCALE_OFFSET = Byte.BYTES + Integer.BYTES + Long.BYTES + Byte.BYTES;
-  private static final String LONG_TEXT = "x".repeat(4000);
+
+  /** A call of 2 ms. A whole send window holds about 60. */
+  private static final Counter SLOW_ARGUMENTS = new Counter(2_000_000, "x".repeat(4000));
 
   /** Takes as many nanoseconds as its argument says. */
   private final Processor<Counter, Counter> block =
@@ -50,7 +52,7 @@ class HotPartitionTest {
   @Test
   void neighbourWaitsNeitherForWindowNorInQueueOfHotPartition() {
     long neighbourKey = findNeighbourKey();
-    submitSlowCalls(200);
+    submitHotCalls(200, SLOW_ARGUMENTS);
     grid.cluster.runUntil(() -> slowCallCount >= 30, CounterCluster.TIMEOUT);
     int startCount = slowCallCount;
 
@@ -68,7 +70,7 @@ class HotPartitionTest {
     arguments.set(new Counter(0, ""));
     submitCalls(neighbourKey, 1, 0).forEach(this::assertApplied);
     CounterCluster.dropMessages(caller, MessageType.RESULTS);
-    submitSlowCalls(100);
+    submitHotCalls(100, SLOW_ARGUMENTS);
     grid.cluster.runFor(Duration.ofMillis(1100));
 
     assertTrue(session.trySubmit(block.withLowPriority(), neighbourKey, arguments, 0));
@@ -82,6 +84,18 @@ class HotPartitionTest {
     assertTrue(session.poll(completion));
     assertEquals(Outcome.APPLIED, completion.getOutcome());
     assertEquals(1, CounterCluster.getStatistic(caller, "low_priority_refusals"));
+  }
+
+  @Test
+  void primaryStaysBusyWhileItsCallerRunsInBursts() {
+    submitHotCalls(9000, new Counter(100_000, ""));
+    caller.setCycleDelayNs(40_000_000);
+    grid.cluster.runFor(Duration.ofMillis(200));
+    int startCount = slowCallCount;
+
+    grid.cluster.runFor(Duration.ofMillis(600));
+
+    assertTrue(slowCallCount - startCount > 4500, "callCount=" + (slowCallCount - startCount));
   }
 
   @Test
@@ -106,11 +120,10 @@ class HotPartitionTest {
     assertEquals(ResultRecord.WHOLE_SHARE, minWindowScale);
   }
 
-  /** Submits calls of 2 ms to the hot partition. A whole send window holds about 60. */
-  private void submitSlowCalls(int callCount) {
+  private void submitHotCalls(int callCount, Counter argumentRecord) {
     UpdateSession session = caller.getNode().openSession(callCount);
     Value<Counter> arguments = block.getArgumentSchema().newValue();
-    arguments.set(new Counter(2_000_000, LONG_TEXT));
+    arguments.set(argumentRecord);
     while (session.getInFlightCount() < callCount) {
       if (!session.trySubmit(block, KEY, arguments, 0)) {
         grid.cluster.runFor(Duration.ofMillis(1));

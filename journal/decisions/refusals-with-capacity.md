@@ -17,7 +17,7 @@ A test build printed, each second, every owner's rate, queue time and agent CPU 
 | The peer comparison | 258,000/s; queue 1 to 4 ms; 90% | 130,000 to 184,000/s; 85% | None. One caller's fullest window held 77 of 256 KiB. |
 
 **The window was a wrong guess.** Wherever marks were refused for long, requests also waited in the primary, so a larger window would only have lengthened its queue. It stays.
-After the leave, the two largest books (84,000 and 35,000/s) had one owner, because successors are chosen by their count of partitions.
+After the leave, the two largest books (84,000 and 35,000/s) had one owner, because successors were then chosen by their count of partitions. `3b9b7052` chooses them by load.
 
 Reading and the simulator found four other causes:
 
@@ -67,6 +67,21 @@ At full size on a quiet machine of 32 vCPUs, untuned, `ef35a3fb` against `2d2293
 
 The overload saturates the machine (31 cores), so the further updates probably cost the local reads. In the first second after it, 26,000 to 40,000 marks are still refused.
 The old code's refusals in plain `medium` did not recur in these runs, so the first two causes explain them only by inference.
+
+## Bursts
+
+On a machine whose host withheld CPU time, `medium-overload` refused 16,000 marks a second even 5 to 10 s after the overload, and 54,000 before it, while the owners used half a core or less.
+That run could not tell stolen time from idle time, but the simulator showed a case of the second kind. Callers that run in bursts deliver whole windows at once. The mean queue is then long although
+the primary is idle in between, and smaller windows only add idle time.
+
+| Rule | Calls of a possible 6,000, for a caller with duty cycles of 40 ms |
+| --- | --- |
+| Every queue counts | 3,951 |
+| The mean decays ten times as fast while the queue is empty; a few lines in a test build | 4,869 |
+| **A queue counts once it has lasted 100 ms** | 4,946 |
+
+With the three hosts above, 900,000 updates/s for 5 s gave 235, 290 and 253 k/s before and 369, 281 (disturbed) and 320 after. The fill p99 was 0.97, 1.14 and 0.90 s against 0.84, 0.93 and 0.99,
+and local reads were 88, 87 and 85% against 93, 84 and 84%. This step came after the full-size figures, and was not run at full size.
 
 ## What limits the rate
 

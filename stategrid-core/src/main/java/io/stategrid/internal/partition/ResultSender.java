@@ -40,7 +40,9 @@ final class ResultSender {
   /** Longer than a result takes. Otherwise an empty queue would admit all windows at once. */
   private static final long DRAIN_SMOOTHING_NS = 200_000_000;
 
-  /** A queue that empties this often consists of bursts. Smaller windows would only add idle time. */
+  /**
+   * A queue that empties this often consists of bursts. Smaller windows would only add idle time.
+   */
   private static final long MAX_BURST_NS = 100_000_000;
 
   /** One slow duty cycle overestimates the queue, and must not stop an ordinary load. */

@@ -95,7 +95,7 @@ A fixed lead would be wrong for a writer that wakes more often, so the lead is t
 | Half an interval | 470, 479, 464 | 296, 273, 263 |
 | **One interval** | 463, 471, 472 | 265, 263, 270 |
 
-This rule has no undisturbed run at full size yet, and the figures of `e0ed9697` above do not include it.
+The figures of `e0ed9697` above do not include this rule. In [one disturbed run at full size](update-stages.md#method), a read took 567, 582 and 602 ns in the windows without it, 532, 530 and 498 in those before them, and 498, 511 and 494 in those after.
 
 ## Design
 

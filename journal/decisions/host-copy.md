@@ -243,6 +243,7 @@ its decay. `HostCopyTest.ownerGivesTheCopyToASiblingSoonAfterItsSlowStart` fails
 
 A long timeout removes the takeovers, but no run shows that they still cost much: the longest stalls were collections of up to 75 ms. **The writer's least timeout is 20 ms.** With 25 ms, a longer pause refused reads for 30 ms or more,
 which two fault tests forbid, and the table did not justify a weaker limit. A crash is still detected by the kernel's lock. Two comparisons with injected pauses of 20 ms on 4 cores were saturated or disturbed, and showed nothing.
+Neither did [a third at full size](update-stages.md#method): three windows of 2 s had no takeover with 5 ms. That machine was disturbed, which keeps the adaptive timeout high anyway. **The gain of 20 ms remains unshown.**
 
 | Earlier change without a figure | Measurement | Result |
 | --- | --- | --- |

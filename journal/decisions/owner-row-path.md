@@ -71,5 +71,21 @@ Three processes on 4 busy vCPUs with 60 partitions and a tick of 0.25 ms, altern
 | Lease renewals are not aligned | 449, 394, 397 | 1.64, 1.68, 1.68 | 1.49, 1.61, 1.55 | Not run |
 | Every cycle with work visits all partitions | 289, 358, 362 | 1.53, 1.61, 1.59 | 1.55, 1.53, 1.48 | 2.8, 2.8, 2.6 |
 
-Aligned renewals save 19% of the packets and 6% of the CPU time. **Visiting only the active partitions shows no gain.** It stays for now, because these cores made a
-blocking update ten times slower than on a quiet machine, which would hide the tens of microseconds that it can save. If a quiet run shows none either, it should go.
+Aligned renewals save 19% of the packets and 6% of the CPU time. Visiting only the active partitions showed no gain there, but these cores made a blocking update ten times slower than a quiet machine does.
+**On a quiet one it gains, so it stays.** `budget blocking` with `release_delay=0`, in alternating windows of one run; p50 in us:
+
+| Partitions | Only the active ones | All |
+| --- | --- | --- |
+| 60 | 144, 141, 146, 176 | 151, 164, 179, 182 |
+| 512 | 317, 299, 536, 380 | 397, 434, 487, 606 |
+
+## The row path by itself
+
+`budget update --load-factor 3.33` with a shortened warm-up, both commits at the same time on 8 vCPUs each, three times. No run held 400,000 updates/s, and the first two waited 40 and 136 s for the CPU.
+
+| Commit | Updates/s, thousands | Owners' agents, us for each update | All threads |
+| --- | --- | --- | --- |
+| `52f8af14` | 380, 322, 272 | 8.8, 9.2, 7.1 | 17.1, 16.4, 17.7 |
+| `e59071d6`, its child | 308, 315, 271 | 7.0, 8.2, 5.8 | 18.3, 15.7, 16.2 |
+
+The owners gain 11 to 20% in each pair, as their stages did above. The total does not show it.

@@ -52,3 +52,8 @@ In `medium.yaml` at `4b2aa8bf`, a writer took 0.46 cores, a standby 0.31, and a 
 Sending takes 13% of a writer, sleeping 7%, and the cipher 7%, mostly in the fixed cost of its five calls for each section.
 
 **At full size the gain did not show.** Writers and standbys together took 4.3 cores before, 4.3 to 4.6 at `4b2aa8bf` with a trace, and 4.7 at `66c3cf40`. Those runs were on different machines, did not alternate, and include other changes.
+
+## The batch by itself, with real processes
+
+`d79d2764` and its child `2779eb15` ran `budget update --load-factor 3.33` with a shortened warm-up, at the same time on 8 vCPUs each, three times. The relays' agents took 5.1, 3.7 and 4.6 us for each update before, and 4.4, 3.4 and 5.0 after.
+No run held the rate, and the first two were disturbed. The expected gain, 0.2 us for four writers, is below that noise, so **only the figures from one JVM show it.**

@@ -32,6 +32,8 @@ A switch reorders about one tick of messages, as a detour does. While a host is 
 
 The median falls by 17%, for 0.3 to 0.5 cores: an owner sends 9,700 packets a second instead of 4,500. The bypass of requests saves 0.5 ms of their transit, which the noise of the release delay hides in the median.
 
+The shipped code has two disturbed runs at full size, without a violation. Its result took 1.3 to 1.4 ms in the calmest windows, against 1.8 to 2.0 with the bypass off; their medians are too noisy to compare.
+
 ## Not built
 
 | Option | Reason |

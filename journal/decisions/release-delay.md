@@ -152,5 +152,6 @@ So no estimator reaches a p99 of 5 ms at that utilization, and the monitors were
 
 The agent asked for a time slice of 0.2 ms, which ends within most duty cycles under load. With 1.5 ms, the time in the run queue fell from 21 and 19% to 13 and 10% for writers, from 17 and 13% to 11 and 10% for owners, and from 18 and 17% to 8 and 6% for standbys.
 Update p50 fell from 16.8 and 15.5 ms to 16.0 and 13.4, in two pairs of runs. The slice is now 1.2 ms, because it must be below the default, which is 1.4 ms on two cores.
+A later comparison in one disturbed run showed no difference in the median. All agents together waited in the run queue for 4.5, 4.9 and 2.9 s in a second with 0.2 ms, and for 4.2, 3.3 and 2.1 s in the windows before, which had 1.2 ms but no bypass. With 0.1 ms [on a quiet machine](update-stages.md#tried-and-not-shipped), the p50 was worse in two of three windows.
 
-Not built: an owner that sends its frames to the other hosts itself. It would remove one of the three agents in clusters of up to 16 hosts, for about 0.5 cores in `medium.yaml`, and needs the relay's detours in every owner.
+An owner now [sends its frames to the other hosts itself](relay-bypass.md), which removes one of the three agents in clusters of up to 16 hosts.

@@ -56,4 +56,33 @@ Means in ms, in three windows.
 The third row is the queue of the hot key's owner, whose mean a few stalls dominate. The last two stages together take about the release delay, which stalls set.
 **A p99 of 5 ms is out of reach:** the first four stages alone take 4.3 ms on average.
 
-Collections are not the cause. No update allocates: the 11 MB/s of `budget update` are statistics, which the runner asks for ten times a second, the membership's messages, and the log's file checks.
+In an allocation profile of `budget update`, none of the 45 largest sites is on the path of an update. They are the statistics that the runner asks for, the membership's messages, and the log's file checks.
+
+## Tried and not shipped
+
+These were switches of the temporary build, with the bypass. A second run compared more of them, but its vCPUs waited 585 s in 178, which moved the p50 of equal code between 12 and 67 ms.
+
+| Variant | Update p50, ms | Result |
+| --- | --- | --- |
+| As shipped | 12.0, 11.9, 9.0 | |
+| A tick of 0.6 ms | 11.0, 10.0, 7.1 | It costs the agents up to 1.1 cores, and CPU time is the scarcer. `tick_interval` selects it. |
+| A cycle serves requests for 1 ms, not 0.25 | 10.4, 10.3, 9.8 | The p99 was 18 to 19 ms against 17 to 78, and the hot owner's queue 0.4 ms. But a whole tick [makes copies stale under overload](owner-cycle.md#overload), and 0.5 ms had only disturbed runs. The best candidate. |
+| Owners and relays spin between ticks; no bypass | 14.7, 9.1, 10.9 against 14.5, 14.6, 10.8 | 4 more cores, and the release delay stayed at 5 to 10 ms. So late wake-ups are not its only cause. |
+| A time slice of 0.1 ms; no bypass | 24.8, 12.1, 13.2 against the same | No gain |
+| Owners and relays wake for each packet | 21.1 against 20.1; one window on a busy machine | 1.1 more cores |
+| An owner receives again after serving, so that its packets acknowledge more | 21.2, 17.7, 12.4 against 52.4, 13.2, 16.3; a busy machine | No gain was visible. By calculation it saves 0.9 ms. |
+
+In the disturbed run, each owner's step of backup batches took over 1.5 ms of CPU time three times a second, and receiving twice. No other step of an owner did that more than once in 10 s.
+A backup that is two batches behind applies them without sending a frame in between, so that step is the next to shorten.
+
+## The blocking update had no regression
+
+`budget blocking` had given 1.0 ms at `fb9d6500` and 2.2 later, on different machines. On one quiet machine, with three runs at a time on 8 vCPUs each:
+
+| Commit | p50, ms | Release delay p99, ms |
+| --- | --- | --- |
+| `fb9d6500` | 2.03, 1.60, 1.46, 1.60, 1.38, 1.97 | 2.5 to 3.7 |
+| `ccd9a9b2`, with the trace | 1.54, 2.02, 2.41, 2.10, 1.60, 1.62 | 1.9 to 3.4 |
+
+The path takes 0.14 to 0.18 ms, and the rest is the release delay. That follows a few stalls a second, probably behind the compiler: in one run the p50 fell from 3.3 ms after 16 s to 0.66 after 40.
+Spinning without `Thread.yield` gave 2.3, 0.30 and 0.21 ms in that run, against 3.3, 1.5 and 0.66. It is not shipped, because [the yield](adaptive-spinning.md) is what protects the application's threads and detects a shared core, and that cost was not measured.

@@ -21,10 +21,10 @@ The machine was shared and noisy. Old and new alternated, and every run is liste
 | --- | --- | --- | --- |
 | The agent visits an allowance after an event, polls an `UpdateSession`, and sleeps 5 ms unless an allowance is low or a caller waits. One batch sum serves the firm and its desks. Low also means less than 150 ms of demand. | Cores of the grid's other threads; three processes, 2,000 allowances, 4,000 orders/s. Two runs; a full-size run disturbed both new ones. | 0.41, 0.46 | 0.25, 0.23 |
 | A fill or a tick that keeps the mark revalues no order. | CPU of three agents for a fill of a position with 2,000 price levels, us | 48, 39, 41 | 14, 16, 17 |
-| `tryReserve` reads the book and the firm's head in one batch, writes its entry before that read, and restarts an empty ring at its first entry. | p50 in bursts of three calls after a sleep, 333 allowances, us | 3.9, 4.1, 4.2 | 3.8, 3.5, 3.8 |
-| The agent's own thread creates its rows, which otherwise take the slower path of shared objects. Measured in the same runs. | Cores of one agent | 0.043, 0.043, 0.048 | 0.033, 0.030, 0.034 |
+| `tryReserve` reads the book and the firm's head in one batch, writes its entry before that read, and restarts an empty ring at its first entry. | p50 in bursts of three calls after a sleep, 333 allowances, us | 3.9, 4.1, 4.2; 4.0, 4.2, 4.1 | 3.8, 3.5, 3.8; 3.4, 3.7, 3.8 |
+| The agent's own thread creates its rows, which otherwise take the slower path of shared objects. Measured in the same runs. | Cores of one agent | 0.043, 0.043, 0.048; 0.045, 0.045, 0.041 | 0.033, 0.030, 0.034; 0.030, 0.033, 0.035 |
 
-The parts of the first step were not measured apart. Its cost is that a record may wait 5 ms instead of 1. With 400 price levels, the second step was lost in the noise.
+The last two rows have two series, because other load may have disturbed the first. The parts of the first step were not measured apart. Its cost is that a record may wait 5 ms instead of 1. With 400 price levels, the second step was lost in the noise.
 
 All of them together, on a quiet machine of 32 vCPUs, untuned, in the scenario's phase without faults:
 
@@ -57,7 +57,7 @@ At full size, the locally accepted orders had a p50 of 4.5 to 4.75 us, a p90 of 
 | Option | Result |
 | --- | --- |
 | Value both sides of the price levels in one pass without branches | A mark with 2,000 levels took 33, 41 and 35 us, against 43, 39 and 35. Reading the 63 chunk rows costs more than the arithmetic. Removed. |
-| Start early sums 50 us per book apart, instead of 10 | The agent took 0.042, 0.043 and 0.033 cores, against 0.035, 0.039 and 0.041, in a load that may have asked for few. Not kept. |
+| Start early sums 50 us per book apart, instead of 10 | The agent took 0.042, 0.043 and 0.033 cores, against 0.035, 0.039 and 0.041, in disturbed runs of a load that may have asked for few. Not kept. |
 | Hold a record until its order has probably ended, so that no reservation is written | Not built. It would save about half of the rows, but only for orders that are shorter than the delay, which would be fitted to the scenario's 200 ms. A crash would also lose more decision records. |
 | Keep an instrument's only price level in its totals | Not built. By estimate it saves 2 of 17 writes for half of the orders. |
 | One sum for each host | Not built. The sums are about 0.4 cores, and the public API has no memory that processes share. |

@@ -49,5 +49,9 @@ Terms take a pass of their own, which writes those positions twice. Untried: joi
 On 20 otherwise idle vCPUs, the file with names took 15.4, 14.8 and 15.5 s, so the goal is **missed**: 5 to 6 s to read, 4 s to join and compare, and 5 to 6 s to load.
 With terms it took 21.8 s, in one run.
 
+A later wall-clock profile of the command, which took 22 s with three members on four shared cores, found no single cause. Its main thread waited for loads for 37% of the time, read the file for 19%,
+and registered 52,000 names for 15%. It waited for 11% in the check of its claim, which blocks every 200 ms and submits no load meanwhile, and joined twice for 6%. The members' compilers took 31% of their CPU time.
+Nothing was changed: 10 s would need several of these to overlap, and each has its own failure cases.
+
 A broker's file was rewritten in 69 ways, as people and spreadsheets save it. None was misread. The one ordinary form that is refused is a quantity with an exponent.
 Fund files were tried as excerpts and imitations of two issuers' layouts, and not as whole published files.

@@ -12,3 +12,5 @@
   failed in each, which was not traced.
 - **Cost:** one hash set entry for each waiting read.
 - **Test:** `ForwardedReadTest.readsThatAwaitOnePrimaryDelayNoRetryOfOtherPartitions`.
+- **Run again:** two of the three reproductions passed. The third, with four cold JVMs on 4 shared cores, passed once in four runs, and refused 26 to 337 reads in the others, of about 2M.
+  The heap stayed at 9 to 10 MiB in all. In the run that was examined, every refusal came in the first 5 s, when updates stopped for 1 s too. The starvation itself did not return.

@@ -80,7 +80,7 @@ and with an isolation as the first fault 259 and 100 ms. With 2M rows and 1 s be
 2. The first handoff to an owner that has never been a primary, 1.5 to 2.5 s after a kill or a leave: 0.5 to 1.4 s. It executes about 15,000 updates/s for its first second.
 3. Too little capacity. With one or two hosts absent and four to eight JVMs restarting, the owners are saturated for seconds, at two thirds of a core each. Gaps are 200 to 900 ms.
 4. A lease of 100 to 200 ms, and an accusation delay, for seconds after such an overload.
-5. In `medium-maintenance.yaml`, owners stalled four times for 110 to 460 ms, 5 to 14 s after a fault, and lost their primaries. That was not traced.
+5. In `medium-maintenance.yaml`, owners stalled four times for 110 to 460 ms, 5 to 14 s after a fault, and lost their primaries. [A later entry](recovery-order.md) has the probable cause.
 
 ## Tried and removed
 

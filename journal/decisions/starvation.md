@@ -77,6 +77,10 @@ The machine's vCPUs waited for 68 s of its 435.
 | Joining | 10 to 16 | 5 to 8.5 |
 | Loading | 12 to 23 | 4 to 5 |
 
+A second run, at `773c6a5b`, was to raise the load in steps from 2 to 25%, also with `read_batch: 16`. It joined in 145 s, and then one process's load timed out: "no result arrived within update_timeout".
+Its vCPUs waited for 94 s of 207, and five hosts had lost their primaries for late saves on the shared disk. I did not trace it, so a regression between the two commits is not excluded.
+**No load that this cluster holds untuned is known.**
+
 The machine is thus saturated before the first read. A profile of 32 processes on 4 cores, while they loaded, shows cold code and no dominant method:
 
 | Part | Share of the CPU time, % |

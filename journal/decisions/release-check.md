@@ -7,7 +7,7 @@ or taken a running cluster of each release through the procedure with the real c
 
 ## What ran
 
-All 15 parts passed at `fdd96266`, in 507 s on four cores.
+All 15 parts passed at `fdd96266`, and again at `df01cfb5`, in 427 s on four cores.
 
 | Part | Check |
 | --- | --- |
@@ -73,3 +73,6 @@ A class data archive was tried again for `halt`: 1.2 to 1.3 s instead of 1.6 to 
 | `GridMetricsTest` sleeps between its batches | Accepted. Without it the member saturates and hands over the hot key, which is intended. Every assertion stays, and three were added. |
 | `GatewayNamesTest` has an instrument for each case | Accepted. The cases share a cluster, and one's tick marked another's book. The expected values are unchanged. |
 | The black-box check lists a killed holder's allowances again after 6 s | Accepted. A request that was in flight at the kill can apply after the first listing, and the manual now says so. Only allowances without an order are released then, and the check of leaked capacity is unchanged. It would no longer notice an unused allowance that only a second release frees. |
+| `OverloadDetectorTest.backlogSoonAfterOverloadIsNoBurst` | Accepted as a change of behaviour, which the API page states. It required a refusal at the first wait of 6 ms, 2 s after an overload, which was the defect. Its three replacements bound both sides: no refusal for stalls of 50 ms, and one within 510 ms or at once while the overload lasts. A renewed overload is therefore refused later than before. |
+| `FirmSimulationTest` hides rows in every read method with a prefix | Accepted. The checks now use batch reads, and the mutants must still fail. |
+| `MigrationOrderTest`, `HostCopyTest`, `SendWindowTest`, `TargetPlannerTest` | Accepted. Their old assertions and numbers stand; helpers were extracted, and cases added. |

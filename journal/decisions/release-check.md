@@ -75,4 +75,4 @@ A class data archive was tried again for `halt`: 1.2 to 1.3 s instead of 1.6 to 
 | The black-box check lists a killed holder's allowances again after 6 s | Accepted. A request that was in flight at the kill can apply after the first listing, and the manual now says so. Only allowances without an order are released then, and the check of leaked capacity is unchanged. It would no longer notice an unused allowance that only a second release frees. |
 | `OverloadDetectorTest.backlogSoonAfterOverloadIsNoBurst` | Accepted as a change of behaviour, which the API page states. It required a refusal at the first wait of 6 ms, 2 s after an overload, which was the defect. Its three replacements bound both sides: no refusal for stalls of 50 ms, and one within 510 ms or at once while the overload lasts. A renewed overload is therefore refused later than before. |
 | `FirmSimulationTest` hides rows in every read method with a prefix | Accepted. The checks now use batch reads, and the mutants must still fail. |
-| `MigrationOrderTest`, `HostCopyTest`, `SendWindowTest`, `TargetPlannerTest` | Accepted. Their old assertions and numbers stand; helpers were extracted, and cases added. |
+| `MigrationOrderTest`, `HostCopyTest`, `HotPartitionTest`, `SendWindowTest`, `TargetPlannerTest` | Accepted. Their old assertions and numbers stand; helpers were extracted, and cases added. |

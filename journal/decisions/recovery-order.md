@@ -22,7 +22,7 @@ saturated agents got a third to a half of a core. That is the condition to survi
 | Successors were chosen by their number of partitions | The largest book joined the second largest: 145,000 to 178,000 updates/s on one owner, 37,000 to 70,000 on the others | They are chosen by the sum of their update rates, the hottest partition first. |
 | Discarding a replica freed every long row at once | One duty cycle of 228 ms in `RowTable.free`, which outlasts any lease. A quieter run had six false failovers, 4 to 23 s after a fault. | One segment in each background step |
 
-The last row is the probable cause of the untraced stalls in [the earlier entry](failover-under-load.md). `medium-maintenance.yaml` was not run again to confirm that they are gone.
+The last row is the probable cause of the untraced stalls in [the earlier entry](failover-under-load.md). A later run of `medium-maintenance.yaml` had no false failover.
 The first five rows have tests that fail without them (`TimeSliceTest`, `MigrationOrderTest`). Rates only choose among moves that are due anyway, so a cluster without faults still moves nothing.
 
 ## Results
@@ -52,6 +52,15 @@ A successor takes half as much load again, on an agent that already used half a 
 
 [Bug 97](../bugs/bug-097-second-crash.md) took 0.7, 1.3, 1.6 and 1.8 s on 4 shared cores; other load disturbed at least two of those runs. The target is 1 s. In the run of 1.6 s, the replacement started
 0.6 s after the first crash, loaded 97 MB in 2.2 s, and wrote its checkpoint in 0.3 s.
+
+### Uneven shares when all owners are saturated
+
+`medium-maintenance.yaml` ran once with these changes, beside other load that left it 16 to 18 cores. It had outages of 0.25 to 1.3 s, 94.7% local reads, rejoins of 3.6 to 16 s,
+and no violation. **Its last 30 s had no handoff, although the owners had 26, 14, 10, 6, 3 and 1 primary roles,** and its last phase refused half of the marks.
+A quieter run before the changes ended with 4 to 15 roles, and refused none, so a regression is not excluded.
+
+Even the owner with one role counted as saturated. `PrimaryShifter` defers every handoff to such an owner, and shifts nothing while most are saturated. That rule is older,
+but the slower first handoffs give a new owner more time to meet it.
 
 ## Wrong guesses
 

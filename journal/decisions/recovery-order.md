@@ -60,7 +60,8 @@ and no violation. **Its last 30 s had no handoff, although the owners had 26, 14
 A quieter run before the changes ended with 4 to 15 roles, and refused none, so a regression is not excluded.
 
 Even the owner with one role counted as saturated. `PrimaryShifter` defers every handoff to such an owner, and shifts nothing while most are saturated. That rule is older,
-but the slower first handoffs give a new owner more time to meet it.
+but the slower first handoffs give a new owner more time to meet it. A handoff is now deferred only if the present primary is not saturated too, and a shift ends
+if its successor and most owners are. The model of the cluster reproduces the defect without that (`MigrationOrderTest`). The fix has not run on real processes.
 
 ## Wrong guesses
 

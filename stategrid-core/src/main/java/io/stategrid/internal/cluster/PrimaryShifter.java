@@ -96,7 +96,9 @@ final class PrimaryShifter {
     for (int partitionId = 0; partitionId < targets.size(); partitionId++) {
       List<Long> target = targets.get(partitionId);
       ReplicaSet newest = state.assignments().get(partitionId).getNewest();
-      if (newest != null && hasBackoff(target.getFirst(), nowNs)) {
+      if (newest != null
+          && hasBackoff(target.getFirst(), nowNs)
+          && !hasBackoff(newest.primary().nodeId(), nowNs)) {
         Shift shift = new Shift(target.getFirst(), newest.primary().nodeId());
         if (shift.primaryNodeId() != shift.ownerNodeId()
             && shift.appliesTo(target, isHealthy)
@@ -116,8 +118,13 @@ final class PrimaryShifter {
       backoffs.computeIfAbsent(nodeId, _ -> new SaturationBackoff()).recordSaturation(nowNs);
       nextStepNs = nowNs + SHIFT_INTERVAL_NS;
     }
-    if ((candidatesByOwner.isEmpty() && shifts.isEmpty())
-        || isClusterOverloaded(state, reports, nowNs)) {
+    if (candidatesByOwner.isEmpty() && shifts.isEmpty()) {
+      return;
+    }
+
+    if (isClusterOverloaded(state, reports, nowNs)) {
+      // A saturated successor relieves nobody, so equal shares are the best placement again.
+      shifts.values().removeIf(shift -> hasBackoff(shift.primaryNodeId(), nowNs));
       return;
     }
     LongPredicate isEligible = isHealthy.and(nodeId -> !hasBackoff(nodeId, nowNs));

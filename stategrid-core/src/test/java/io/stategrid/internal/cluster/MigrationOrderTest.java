@@ -110,6 +110,14 @@ final class MigrationOrderTest {
   }
 
   @Test
+  void newOwnerGetsItsShareAlthoughAllOwnersAreSaturated() {
+    cluster.processes.forEach(process -> process.capacity = 500);
+    owner.kill();
+
+    cluster.waitUntil(() -> cluster.countPrimaries(sibling) == 8, 20_000);
+  }
+
+  @Test
   void addedHostLoadsItsCopyBeforeAnyReplica() {
     Node added = cluster.addProcess(3);
     added.joinDurationMs = 3_000;

@@ -121,3 +121,28 @@ No cluster of machines was measured: a read and an update still cost 1.7 and 2.2
 
 `RowMemoryTest.restartsWithEveryRowUnderLowerLimit` expected a backup to free deleted rows within 20 ms, although it applies them up to 50 ms late. It failed on two commits once the
 backups' batches had doubled, with the last three rows freed after 22 ms. It now allows 55 ms for that, and still requires the next write to be accepted after 20.
+
+## After the last round of tuning
+
+[The manual](../../docs/internals/performance.md) has the figures of `c312474c`. This section has what they do not show.
+
+**The CPU time did not halve.** With one generator, it fell from 28.5 to 24.7 cores while the cluster applied half again as many updates, and the cheaper generator saves about 1.5 more. The gain is that the load now holds untuned.
+Five of those eight runs waited for the CPU for longer than they lasted. They were not repeated.
+
+**The first baseline, tuned, still has half the update latency on the same cores.** Pinning and priorities give its agents a core at once, and `--tuned` no longer gains anything. I did not trace that.
+
+Two targets that single runs had met were missed when I repeated them, by the earlier commit too. So they had depended on the machine, or on the scenario's retained heap:
+
+| Alternating on one machine | `ccd9a9b2` | `c312474c` |
+| --- | --- | --- |
+| Local reads while allocating 50 MiB/s, with 128 MiB retained; once 99.6% | 94.8% | 97.4% |
+| A backup at the target load; once 9.7 s | Over 16 s | Over 16 s |
+
+Both backups outlasted their scenario, whose end stopped the cluster, and failed with a timeout.
+
+`medium-maintenance` refused 41,500 marks a second 20 s after its last fault, in a quiet run. A disturbed run with the coordinator's log showed saturated owners that shed one partition at a time, to owners that then became saturated themselves.
+Its last 20 moves, within 12 s, were all of that kind. Placement by partition count and shedding by saturation are still two planners; one that places by the measured load is the next step. That run also took 357 s instead of 139, which I did not trace.
+
+A run of 5.5 minutes at `ccd9a9b2`, whose vCPUs waited 2,645 s, had 57% local reads and 45 failovers in its first minute. It returned to 99.76% once the machine did, with no violation.
+
+The simulator took 0.27 s of CPU time for a seed with 4 threads, but one JVM with 28 threads used only 15 cores, a quarter of that in the kernel. Several JVMs on separate ranges of seeds are faster.

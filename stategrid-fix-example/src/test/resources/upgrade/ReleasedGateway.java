@@ -65,7 +65,8 @@ public class ReleasedGateway {
             "127.83.71.4:27400",
             "gateway",
             Files.createDirectory(directory.resolve("memory")));
-    Path sessionFile = GatewayDriver.writeSessionFile(directory, venue.session, List.of());
+    Path sessionFile =
+        GatewayDriver.writeSessionFile(directory, venue.session, List.of(42L, 43L, 44L));
     gateway =
         new GatewayProcess(
             createJvm(
@@ -74,17 +75,26 @@ public class ReleasedGateway {
                 file,
                 sessionFile.toString()));
     gateway.startGateway();
-    venue.exchangeMessages();
+    answerStatementRequests();
     tradeBooks();
 
-    // The order is reserved and stored, but the venue never receives it.
+    // The order is reserved and stored, but the venue never processes it. From d56f4e6f on, the
+    // gateway refuses orders while it is logged out.
+    boolean hasStatements = venue.statementRequestCount > 0;
+    if (hasStatements) {
+      submitUnsentOrder();
+      venue.session.exchangeHeartbeat();
+      assertEquals("D", venue.session.pollRequest().getType());
+    }
     if (isKilled) {
       venue.session.breakConnection();
     } else {
       venue.session.logOut();
     }
     Thread.sleep(1500);
-    assertEquals(RiskStatus.APPLIED, gateway.submitOrder(new Order("unsent", 42, 7, 11, PRICE)));
+    if (!hasStatements) {
+      submitUnsentOrder();
+    }
     if (isKilled) {
       gateway.killGateway(0, () -> {});
       members.forEach(Process::destroyForcibly);
@@ -95,6 +105,18 @@ public class ReleasedGateway {
     for (Process member : members) {
       member.waitFor();
     }
+  }
+
+  static void answerStatementRequests() throws Exception {
+    for (int roundIndex = 0; roundIndex < 30; roundIndex++) {
+      venue.exchangeMessages();
+      venue.sendPendingReplies(venue.pendingReplies.size());
+      Thread.sleep(100);
+    }
+  }
+
+  static void submitUnsentOrder() throws Exception {
+    assertEquals(RiskStatus.APPLIED, gateway.submitOrder(new Order("unsent", 42, 7, 11, PRICE)));
   }
 
   /** The position of book 44 includes a trade from before the gateway's first session. */

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
 /**
- * Runs three hosts of commit 1d28820, writes what UpgradeTest expects, and ends them. It compiles
- * against that commit only. Arguments: DIRECTORY DURABILITY stop|close|kill.
+ * Runs three hosts of a release, writes what UpgradeTest expects, and ends them. It compiles
+ * against 1d28820 and later releases. Arguments: DIRECTORY DURABILITY stop|close|kill.
  */
 public class ReleasedCluster {
   public enum Region {

@@ -41,7 +41,9 @@ class ReleaseUpgradeTest {
     "1d28820, stop, 7:-40 7:11 8:-60 8:70; 7:105 7:115 7:42 8:-78 8:35; 7:6",
     "1d28820, kill, 7:-40 7:11 8:-60 8:70; 7:105 7:115 7:42 8:-78 8:35; 7:6",
     "f50aa4d8, stop, 7:-40 7:11 8:-60 8:70; 7:100 7:42 8:-78; 7:6",
-    "f50aa4d8, kill, 7:-40 7:11 8:-60 8:70; 7:100 7:42 8:-78; 7:6"
+    "f50aa4d8, kill, 7:-40 7:11 8:-60 8:70; 7:100 7:42 8:-78; 7:6",
+    "d56f4e6f, stop, 7:-40 7:11 8:-60 8:70; 7:100 7:42 8:-78; 7:6",
+    "d56f4e6f, kill, 7:-40 7:11 8:-60 8:70; 7:100 7:42 8:-78; 7:6"
   })
   void reconcilesReleasedBooksAndContinuesTrading(
       String release, String ending, String storedOrders, @TempDir Path parentDirectory)

@@ -4,6 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.WallClock;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Platforms;
@@ -11,6 +12,8 @@ import io.stategrid.internal.storage.NativeDisk;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +66,9 @@ public final class ReleasedDirectories implements AutoCloseable {
     this.directory = directory;
     Instant startTime = extractArchive(archiveName, directory).plusSeconds(10);
     wallClock = new ArchiveClock(startTime.toEpochMilli() - System.currentTimeMillis());
+    for (int index = 0; index < RECORDED_ADDRESSES.size(); index++) {
+      renewStamps(directory.resolve("data-" + index));
+    }
   }
 
   /** Returns the settings with which a command reaches the running members. */
@@ -136,6 +142,21 @@ public final class ReleasedDirectories implements AutoCloseable {
         platform.memory(),
         platform.failureLatch(),
         platform.capacities());
+  }
+
+  /**
+   * Writes each stamp file's own birth id into it, so that the directory counts as the original.
+   */
+  private void renewStamps(Path dataDirectory) throws IOException {
+    for (String name : List.of("stamp-0", "stamp-1")) {
+      if (Files.exists(dataDirectory.resolve(name))) {
+        try (NativeDisk disk = NativeDisk.open(dataDirectory, directory, new FailureLatch())) {
+          ByteBuffer content = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+          Files.write(
+              dataDirectory.resolve(name), content.putLong(disk.getFileBirthId(name)).array());
+        }
+      }
+    }
   }
 
   /** Returns the time of the newest entry. */

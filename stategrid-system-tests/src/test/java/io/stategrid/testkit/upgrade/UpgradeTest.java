@@ -75,7 +75,12 @@ class UpgradeTest {
     "f50aa4d8/process_crash-close, fsync",
     "f50aa4d8/process_crash-kill, fsync",
     "f50aa4d8/fsync-stop, fsync",
-    "f50aa4d8/fsync-kill, process_crash"
+    "f50aa4d8/fsync-kill, process_crash",
+    "d56f4e6f/process_crash-stop, fsync",
+    "d56f4e6f/process_crash-close, fsync",
+    "d56f4e6f/process_crash-kill, fsync",
+    "d56f4e6f/fsync-stop, fsync",
+    "d56f4e6f/fsync-kill, process_crash"
   })
   void findsEveryRowOrderAndExecutionIdAndContinuesToTrade(String archiveName, String durability)
       throws Exception {
@@ -85,6 +90,9 @@ class UpgradeTest {
       List<Grid> members = cluster.restartMembers(configurer);
       members.forEach(UpgradeTest::assertReleasedRows);
       getBooks().parallel().forEach(book -> assertExecutionIdsAreKnown(members.get(1), book));
+      if (!archiveName.startsWith("d56f4e6f")) {
+        getBooks().parallel().forEach(book -> confirmBook(members.get(2), book));
+      }
       getBooks().parallel().forEach(book -> continueTrading(members.get(2), book));
 
       // The logs now hold records of both versions.
@@ -154,15 +162,19 @@ class UpgradeTest {
     }
   }
 
-  private void continueTrading(Grid grid, long book) {
-    boolean isHalted = book == HALTED_BOOK;
+  /** A book that has had orders before release 0.4 needs a confirmation. */
+  private static void confirmBook(Grid grid, long book) {
     assertStatus(
-        isHalted ? RiskStatus.HALTED : RiskStatus.UNRECONCILED,
+        book == HALTED_BOOK ? RiskStatus.HALTED : RiskStatus.UNRECONCILED,
         grid,
         RiskModel.RESERVE,
         book,
         new AmountArguments(1));
     assertEquals(RiskStatus.APPLIED, Reconciler.confirmBook(grid, book, false).status());
+  }
+
+  private void continueTrading(Grid grid, long book) {
+    boolean isHalted = book == HALTED_BOOK;
     assertStatus(RiskStatus.APPLIED, grid, model.getTradeProcessor(), book, createNewTrade());
     assertStatus(RiskStatus.APPLIED, grid, RiskModel.CLOSE_ORDER, book, new IdArguments("order-2"));
     assertStatus(

@@ -111,6 +111,23 @@ public final class ReleasedDirectories implements AutoCloseable {
     return List.copyOf(members);
   }
 
+  /** Starts a further member that owns no partitions and declares no table. */
+  EmbeddedGrid startReader() throws IOException {
+    GridConfig config =
+        createCommandConfig().toBuilder()
+            .setSeeds(RECORDED_ADDRESSES)
+            .setHostName("reader")
+            .setBindAddress(TestProcesses.findFreeAddresses(1).getFirst())
+            .setSharedMemoryDirectory(directory)
+            .setPartitionCount(members.getFirst().getConfig().getPartitionCount())
+            .setOwnPartitions(false)
+            .setReadTimeout(TIMEOUT)
+            .build();
+    members.add(EmbeddedGrid.start(config, openPlatform(config)));
+    members.getLast().awaitReady();
+    return members.getLast();
+  }
+
   @Override
   public void close() {
     killMembers();
@@ -122,7 +139,10 @@ public final class ReleasedDirectories implements AutoCloseable {
   }
 
   private Platform openPlatform(GridConfig config) throws IOException {
-    InetSocketAddress freeAddress = TestProcesses.findFreeAddresses(1).getFirst();
+    InetSocketAddress freeAddress =
+        RECORDED_ADDRESSES.contains(config.getBindAddress())
+            ? TestProcesses.findFreeAddresses(1).getFirst()
+            : config.getBindAddress();
     Platform platform =
         Platforms.openNative(config.toBuilder().setBindAddress(freeAddress).build());
     platform.disk().close();

@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments of {@link RiskModel#LOAD_BOOK}: a call of another processor by one run of an
@@ -27,7 +28,11 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     BEGIN_REPLACEMENT,
     /** Ends that suspension. {@link LoadResult#differingCount} is 1 if the book is halted. */
     END_REPLACEMENT,
-    /** Sets the cutoff of a book that has had no cutoff, execution, order or statement. */
+    /**
+     * Sets the cutoff of a book that has had no complete file, execution, order or statement, and
+     * suspends it. {@link LoadResult#createdCount} is then 1; {@link LoadResult#existingCount} is 1
+     * if this load or an interrupted import has suspended the book.
+     */
     INITIALIZE_CUTOFF,
     /**
      * Needs no claim. {@link LoadResult#differingCount} is 1 if an earlier release may have booked
@@ -35,11 +40,23 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
      */
     CHECK_CUTOFF,
     /** Needs no claim, and only counts the stored quantities that a replacement would change. */
-    COMPARE_QUANTITIES
+    COMPARE_QUANTITIES,
+    /** Ends the suspension of {@link #INITIALIZE_CUTOFF}. */
+    END_INITIALIZATION,
+    /**
+     * Needs no claim. {@link LoadResult#differingCount} is the number of seconds, rounded up, by
+     * which the cutoff of a partial file precedes the book's.
+     */
+    CHECK_PARTIAL_CUTOFF
   }
+
+  private static final int BATCH_HEADER_LENGTH = 5 * Long.BYTES;
 
   /** The source that suspends a book while its quantities are replaced. */
   static final String SOURCE_NAME = "import";
+
+  /** The source that suspends a new book until it has all positions of a file without a cutoff. */
+  static final String NEW_BOOK_SOURCE_NAME = SOURCE_NAME + " of a new book";
 
   /** Returns whether an import has suspended {@code source}. A partial one appends its name. */
   public static boolean isImportSource(String source) {
@@ -55,7 +72,23 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   }
 
   public static BookLoad initializeCutoff(long cutoffMs) {
-    return encodeValues(Kind.INITIALIZE_CUTOFF, cutoffMs);
+    return initializeCutoff(new AssumedCutoff(cutoffMs, cutoffMs));
+  }
+
+  public static BookLoad initializeCutoff(AssumedCutoff cutoff) {
+    return encodeValues(Kind.INITIALIZE_CUTOFF, cutoff.timeMs(), cutoff.uncertainUntilMs());
+  }
+
+  AssumedCutoff decodeInitialCutoff() {
+    return new AssumedCutoff(getValue(0), getValue(1));
+  }
+
+  public static BookLoad endInitialization() {
+    return encodeValues(Kind.END_INITIALIZATION);
+  }
+
+  public static BookLoad checkPartialCutoff(long cutoffMs) {
+    return encodeValues(Kind.CHECK_PARTIAL_CUTOFF, cutoffMs);
   }
 
   public static BookLoad checkCutoff(long cutoffMs) {
@@ -113,14 +146,26 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   /** Unless {@code cutoffMs} is 0, each quantity becomes the batch's plus the later executions. */
   public static BookLoad loadPositions(
       LoadArguments batch, boolean replacesMarks, long cutoffMs, boolean hasInvalidMarks) {
-    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + batch.positions().length);
+    ByteBuffer buffer = ByteBuffer.allocate(BATCH_HEADER_LENGTH + batch.positions().length);
     buffer
         .putLong(cutoffMs)
         .putLong(batch.elapsedSeconds())
         .putLong(hasInvalidMarks ? 1 : 0)
+        .position(BATCH_HEADER_LENGTH)
         .put(batch.positions());
     return new BookLoad(
         "", 0, replacesMarks ? Kind.RELOAD_POSITIONS : Kind.LOAD_POSITIONS, buffer.array());
+  }
+
+  /** Gives {@code cutoff} to the positions that a result of {@link #loadPositions} creates. */
+  public BookLoad withAssumedCutoff(AssumedCutoff cutoff) {
+    ByteBuffer buffer = ByteBuffer.wrap(arguments.clone());
+    buffer.position(3 * Long.BYTES).putLong(cutoff.timeMs()).putLong(cutoff.uncertainUntilMs());
+    return new BookLoad(name, runId, kind, buffer.array());
+  }
+
+  @Nullable AssumedCutoff decodeAssumedCutoff() {
+    return getValue(3) == 0 ? null : new AssumedCutoff(getValue(3), getValue(4));
   }
 
   boolean hasInvalidMarks() {
@@ -128,8 +173,8 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   }
 
   LoadArguments decodeBatch() {
-    byte[] positions = new byte[arguments.length - 3 * Long.BYTES];
-    ByteBuffer.wrap(arguments).get(3 * Long.BYTES, positions);
+    byte[] positions = new byte[arguments.length - BATCH_HEADER_LENGTH];
+    ByteBuffer.wrap(arguments).get(BATCH_HEADER_LENGTH, positions);
     return new LoadArguments(0, positions, (int) getValue(1));
   }
 

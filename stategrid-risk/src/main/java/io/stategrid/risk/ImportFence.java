@@ -102,7 +102,8 @@ final class ImportFence {
                   load.kind() == BookLoad.Kind.RELOAD_POSITIONS,
                   load.decodeCutoffMs(),
                   isPartial,
-                  load.hasInvalidMarks()),
+                  load.hasInvalidMarks(),
+                  load.decodeAssumedCutoff()),
               result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {
@@ -123,17 +124,32 @@ final class ImportFence {
             LoadResult.DIFFERING_COUNT,
             BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
-      case CHECK_CUTOFF, COMPARE_QUANTITIES -> {}
+      case CHECK_CUTOFF, CHECK_PARTIAL_CUTOFF, COMPARE_QUANTITIES -> {}
       case INITIALIZE_CUTOFF -> {
-        // Any other book may await a fill that the file, such as its own export, lacks too.
-        Row<BookLimit> limit = BookRows.getLimitRow(context);
-        boolean isNew =
-            !BookRows.getExposureRow(context).exists()
-                || (limit.getBoolean(BookLimit.HAS_KNOWN_HISTORY)
-                    && !limit.getBoolean(BookLimit.HAS_ORDERS));
-        if (isNew && ImportCutoff.initializeTimeMs(context, load.decodeCutoffMs())) {
+        if (ImportCutoff.initializeBook(
+            context, load.decodeInitialCutoff(), isInitializing(context))) {
+          BookSources.setSuspended(context, BookLoad.NEW_BOOK_SOURCE_NAME, true);
           result.setInt(LoadResult.CREATED_COUNT, 1);
         }
+        result.setInt(LoadResult.EXISTING_COUNT, isInitializing(context) ? 1 : 0);
+      }
+      case END_INITIALIZATION -> endInitialization(context);
+    }
+  }
+
+  private static boolean isInitializing(ProcessorContext context) {
+    return BookSources.getSuspension(context)
+        .get()
+        .listSessions()
+        .contains(BookLoad.NEW_BOOK_SOURCE_NAME);
+  }
+
+  private static void endInitialization(ProcessorContext context) {
+    if (isInitializing(context)) {
+      BookSources.setSuspended(context, BookLoad.NEW_BOOK_SOURCE_NAME, false);
+      if (!BookRows.mayHaveTrades(context) && BookSources.listNames(context).isEmpty()) {
+        // The row would say that a source may have booked executions since this import.
+        context.getRow(BookSources.Lease.TABLE, BookSources.Lease.KEY).delete();
       }
     }
   }
@@ -162,8 +178,8 @@ final class ImportFence {
       case CREATE_BOOK,
           RESTORE_BOOK,
           SET_HALTED,
-          INITIALIZE_CUTOFF,
           CHECK_CUTOFF,
+          CHECK_PARTIAL_CUTOFF,
           COMPARE_QUANTITIES ->
           false;
       case SET_LIMIT -> {
@@ -177,6 +193,8 @@ final class ImportFence {
       case CORRECT_QUANTITY,
           LOAD_POSITIONS,
           RELOAD_POSITIONS,
+          INITIALIZE_CUTOFF,
+          END_INITIALIZATION,
           BEGIN_REPLACEMENT,
           END_REPLACEMENT -> {
         long key = claim.isPartial() ? LATEST_WITH_ALL_POSITIONS_KEY : LATEST_WITH_POSITIONS_KEY;
@@ -187,6 +205,7 @@ final class ImportFence {
 
   private static boolean isCheck(BookLoad load) {
     return load.kind() == BookLoad.Kind.CHECK_CUTOFF
+        || load.kind() == BookLoad.Kind.CHECK_PARTIAL_CUTOFF
         || load.kind() == BookLoad.Kind.COMPARE_QUANTITIES;
   }
 
@@ -194,6 +213,10 @@ final class ImportFence {
     if (check.kind() == BookLoad.Kind.COMPARE_QUANTITIES) {
       return LoadProcessors.countChangedQuantities(
           context, check.decodeBatch(), check.decodeCutoffMs());
+    }
+    if (check.kind() == BookLoad.Kind.CHECK_PARTIAL_CUTOFF) {
+      long leadMs = ImportCutoff.getTimeMs(context) - check.decodeCutoffMs();
+      return Math.clamp(Math.ceilDiv(leadMs, 1000), 0, Integer.MAX_VALUE);
     }
     return LogCoverage.mayLackExecutions(context, check.decodeCutoffMs()) ? 1 : 0;
   }

@@ -29,8 +29,17 @@ final class ImportProcessor {
       lastCompletion.delete();
     }
     if (hasClaim && step.kind() == ImportStep.Kind.COMPLETE) {
-      row.set(createState(true, step, step.fileDigest(), state.loadStartTimeMs()));
-      getCompletion(context, step.name(), step.positionDigest()).set(row.get());
+      Row<ImportState> completion = getCompletion(context, step.name(), step.positionDigest());
+      ImportState times = completion.exists() ? completion.get() : state;
+      long cutoffMs =
+          completion.exists() && !hasNewCutoff(times, step) ? times.cutoffMs() : step.cutoffMs();
+      row.set(
+          createState(
+              true,
+              step.withTimes(cutoffMs, times.startTimeMs()),
+              step.fileDigest(),
+              state.loadStartTimeMs()));
+      completion.set(row.get());
     } else if (hasClaim && step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
       row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
@@ -48,24 +57,38 @@ final class ImportProcessor {
       getUnknownCompletion(context, step.name()).set(state);
     }
     Row<ImportState> unknown = getUnknownCompletion(context, step.name());
+    Row<ImportState> completion = getCompletion(context, step.name(), step.positionDigest());
+    boolean isKnownFile =
+        completion.exists() || getCompletion(context, step.name(), step.fileDigest()).exists();
+    // Only a cutoff tells a file apart from one that is known by its number of positions.
+    boolean hasNewCutoff =
+        isKnownFile
+            ? hasNewCutoff(completion.get(), step)
+            : step.positionCount() > 0
+                && step.cutoffMs() != 0
+                && step.cutoffMs() < step.startTimeMs();
     boolean hasCompletedBefore =
-        getCompletion(context, step.name(), step.positionDigest()).exists()
-            || getCompletion(context, step.name(), step.fileDigest()).exists()
-            || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
+        isKnownFile || (unknown.exists() && unknown.get().positionCount() == step.positionCount());
     Row<ImportState> lastCompletion = getLastCompletion(context, step.name());
     if (state.complete()) {
       lastCompletion.set(state);
     }
     boolean hasNewLimits =
-        hasSamePositions(lastCompletion.get(), step) && !isSameFile(lastCompletion.get(), step);
+        !hasNewCutoff
+            && hasSamePositions(lastCompletion.get(), step)
+            && !isSameFile(lastCompletion.get(), step);
     boolean hasOtherBooks =
         hasNewLimits && lastCompletion.get().positionDigest() != step.positionDigest();
     boolean isComplete = state.complete() && isSameFile(state, step);
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
+    ImportStep firstRun =
+        isResumed && state.startTimeMs() != 0
+            ? step.withTimes(state.cutoffMs(), state.startTimeMs())
+            : step;
     row.set(
         createState(
-            isComplete, step, isComplete || isResumed ? step.fileDigest() : 0, startTimeMs));
+            isComplete, firstRun, isComplete || isResumed ? step.fileDigest() : 0, startTimeMs));
     long elapsedMs = startTimeMs == 0 ? 0 : context.getPartitionTimeMs() - startTimeMs;
     return new ImportStep.Result(
         true,
@@ -75,7 +98,19 @@ final class ImportProcessor {
         isResumed,
         Math.clamp(elapsedMs / 1000, 0, Integer.MAX_VALUE),
         hadEarlierRun,
-        hasOtherBooks);
+        hasOtherBooks,
+        hasNewCutoff,
+        firstRun.cutoffMs(),
+        firstRun.startTimeMs());
+  }
+
+  /**
+   * A file cannot include an execution after its first import, so a later cutoff is no correction.
+   */
+  private static boolean hasNewCutoff(ImportState completion, ImportStep step) {
+    return step.cutoffMs() != 0
+        && step.cutoffMs() != completion.cutoffMs()
+        && step.cutoffMs() <= completion.startTimeMs();
   }
 
   /** Two files without positions have the same ones, although their digests cover their books. */
@@ -99,7 +134,9 @@ final class ImportProcessor {
         step.positionDigest(),
         step.limitDigest(),
         step.runId(),
-        loadStartTimeMs);
+        loadStartTimeMs,
+        step.cutoffMs(),
+        step.startTimeMs());
   }
 
   /** Returns the row of a completion whose file is known only by its number of positions. */

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param limitDigest identifies that file's limits
  * @param runId the run that last claimed the name, and that alone can complete it
  * @param loadStartTimeMs the partition's time when {@code fileDigest} was set
+ * @param cutoffMs the file's stated cutoff, or 0
+ * @param startTimeMs the wall time of the file's first run; 0 in a row of release 0.4 or earlier
  */
 public record ImportState(
     boolean complete,
@@ -25,13 +27,36 @@ public record ImportState(
     long positionDigest,
     long limitDigest,
     long runId,
-    long loadStartTimeMs) {
+    long loadStartTimeMs,
+    long cutoffMs,
+    long startTimeMs) {
   public static final Table<ImportState> TABLE = Table.of("risk.imports", ImportState.class);
 
   /** The routing key of every row. */
   public static final long ROUTING_KEY = 0;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Creates a state as release 0.4 stored it. */
+  public ImportState(
+      boolean complete,
+      long positionCount,
+      long fileDigest,
+      long positionDigest,
+      long limitDigest,
+      long runId,
+      long loadStartTimeMs) {
+    this(
+        complete,
+        positionCount,
+        fileDigest,
+        positionDigest,
+        limitDigest,
+        runId,
+        loadStartTimeMs,
+        0,
+        0);
+  }
 
   /** Creates a state that no run has claimed. */
   public ImportState(boolean complete, long positionCount, long fileDigest) {

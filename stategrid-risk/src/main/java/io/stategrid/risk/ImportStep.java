@@ -7,6 +7,8 @@ package io.stategrid.risk;
  * @param fileDigest identifies all values of the file
  * @param positionDigest identifies its positions, whatever their order and the other columns
  * @param limitDigest identifies its limits, or is 0 if it has none
+ * @param cutoffMs the file's stated cutoff, or 0
+ * @param startTimeMs the wall time at which the run began, or 0
  */
 public record ImportStep(
     Kind kind,
@@ -15,7 +17,21 @@ public record ImportStep(
     long positionCount,
     long fileDigest,
     long positionDigest,
-    long limitDigest) {
+    long limitDigest,
+    long cutoffMs,
+    long startTimeMs) {
+
+  /** Creates a step without a cutoff and a start time. */
+  public ImportStep(
+      Kind kind,
+      String name,
+      long runId,
+      long positionCount,
+      long fileDigest,
+      long positionDigest,
+      long limitDigest) {
+    this(kind, name, runId, positionCount, fileDigest, positionDigest, limitDigest, 0, 0);
+  }
 
   /** The steps, in their order. */
   public enum Kind {
@@ -44,6 +60,10 @@ public record ImportStep(
    * @param hadEarlierRun whether another run has had the name, and may still have loads in flight
    * @param hasOtherBooks whether the new limits are in a file without positions that lists other
    *     books
+   * @param hasNewCutoff whether the file has another cutoff than at its completion, which it must
+   *     therefore replace
+   * @param cutoffMs that of the resumed run, or else of this one
+   * @param startTimeMs that of the resumed run, or else of this one
    */
   public record Result(
       boolean hasClaim,
@@ -53,14 +73,71 @@ public record ImportStep(
       boolean isResumed,
       int elapsedSeconds,
       boolean hadEarlierRun,
-      boolean hasOtherBooks) {}
+      boolean hasOtherBooks,
+      boolean hasNewCutoff,
+      long cutoffMs,
+      long startTimeMs) {
+    /** Creates a result without a cutoff and a start time. */
+    public Result(
+        boolean hasClaim,
+        boolean hasCompletedBefore,
+        boolean hasNewLimits,
+        boolean isComplete,
+        boolean isResumed,
+        int elapsedSeconds,
+        boolean hadEarlierRun,
+        boolean hasOtherBooks) {
+      this(
+          hasClaim,
+          hasCompletedBefore,
+          hasNewLimits,
+          isComplete,
+          isResumed,
+          elapsedSeconds,
+          hadEarlierRun,
+          hasOtherBooks,
+          false,
+          0,
+          0);
+    }
+  }
 
   ImportStep withLimitDigest(long digest) {
-    return new ImportStep(kind, name, runId, positionCount, fileDigest, positionDigest, digest);
+    return new ImportStep(
+        kind,
+        name,
+        runId,
+        positionCount,
+        fileDigest,
+        positionDigest,
+        digest,
+        cutoffMs,
+        startTimeMs);
+  }
+
+  ImportStep withTimes(long newCutoffMs, long newStartTimeMs) {
+    return new ImportStep(
+        kind,
+        name,
+        runId,
+        positionCount,
+        fileDigest,
+        positionDigest,
+        limitDigest,
+        newCutoffMs,
+        newStartTimeMs);
   }
 
   public ImportStep withKind(Kind newKind) {
     return new ImportStep(
-        newKind, name, runId, positionCount, fileDigest, positionDigest, limitDigest);
+        newKind,
+        name,
+        runId,
+        positionCount,
+        fileDigest,
+        positionDigest,
+        limitDigest,
+        cutoffMs,
+        startTimeMs);
   }
 }

@@ -5,14 +5,25 @@ import io.stategrid.Row;
 import io.stategrid.Value;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets books and positions to a file's values, without incrementing the update counter. A position
  * that only ticks have written counts as missing.
  */
 final class LoadProcessors {
-  /** How a batch is loaded; see {@link BookLoad#loadPositions}. */
-  record Mode(boolean replacesMarks, long cutoffMs, boolean isPartial, boolean hasInvalidMarks) {}
+  /**
+   * How a batch is loaded; see {@link BookLoad#loadPositions}.
+   *
+   * @param assumedCutoff applies if {@code cutoffMs} is 0; null for the time of the load
+   */
+  record Mode(
+      boolean replacesMarks,
+      long cutoffMs,
+      boolean isPartial,
+      boolean hasInvalidMarks,
+      @Nullable AssumedCutoff assumedCutoff) {}
 
   private LoadProcessors() {}
 
@@ -86,7 +97,7 @@ final class LoadProcessors {
         && position.getLong(Position.QUANTITY)
             == arguments.getLong(QuantityArguments.EXPECTED_QUANTITY)) {
       PositionRows.importQuantity(context, position, quantity);
-      ImportCutoff.recordStatedQuantity(context, position.getLongKey());
+      ImportCutoff.setPositionTimeMs(context, position.getLongKey(), context.getWallTimeMs());
     }
     result.setInt(LoadResult.EXISTING_COUNT, position.exists() ? 1 : 0);
     result.setInt(
@@ -96,17 +107,18 @@ final class LoadProcessors {
 
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), new Mode(false, 0, false, false), result);
+    loadBatch(context, arguments.get(), new Mode(false, 0, false, false, null), result);
   }
 
   static void reloadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), new Mode(true, 0, false, false), result);
+    loadBatch(context, arguments.get(), new Mode(true, 0, false, false, null), result);
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
     long quantity =
-        ExecutionLog.sumLaterExecutions(context, instrument, ImportCutoff.getTimeMs(context));
+        ExecutionLog.sumLaterExecutions(
+            context, instrument, ImportCutoff.getCutoff(context, instrument).timeMs());
     PositionRows.importQuantity(context, context.getRow(Position.TABLE, instrument), quantity);
   }
 
@@ -141,6 +153,7 @@ final class LoadProcessors {
     }
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     long sequence = BookRows.getSequence(exposure, BookRows.getLimitRow(context));
+    AssumedCutoff assumedCutoff = mode.assumedCutoff();
     int createdCount = 0;
     int differingCount = 0;
     int tickedCount = 0;
@@ -166,8 +179,11 @@ final class LoadProcessors {
             Marks.hasRecentTick(
                 context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
-        if (cutoffMs == 0 && quantity != 0) {
-          ImportCutoff.recordNewQuantity(context, instrument);
+        if (cutoffMs == 0) {
+          if (assumedCutoff == null) {
+            assumedCutoff = beginBatch(context, items, padding.length);
+          }
+          ImportCutoff.recordNewQuantity(context, instrument, quantity, assumedCutoff);
         }
         importPosition(mode, context, position, quantity, price, sequence);
         position.setBytes(Position.PADDING, padding, 0, padding.length);
@@ -177,7 +193,11 @@ final class LoadProcessors {
         continue;
       }
       long storedQuantity = position.getLong(Position.QUANTITY);
-      if (replacesMarks || markPrice == 0 || position.getLong(Position.MARK_PRICE) == markPrice) {
+      boolean hasOnlyTradePrice = cutoffMs != 0 && position.getLong(Position.MARK_SEQUENCE) != 0;
+      if (replacesMarks
+          || hasOnlyTradePrice
+          || markPrice == 0
+          || position.getLong(Position.MARK_PRICE) == markPrice) {
         differingCount += storedQuantity == quantity ? 0 : 1;
         importPosition(mode, context, position, storedQuantity, markPrice, sequence);
       } else {
@@ -191,6 +211,16 @@ final class LoadProcessors {
     result.setInt(LoadResult.CREATED_COUNT, createdCount);
     result.setInt(
         LoadResult.EXISTING_COUNT, items.capacity() / PositionBatch.ITEM_LENGTH - createdCount);
+  }
+
+  private static AssumedCutoff beginBatch(
+      ProcessorContext context, ByteBuffer items, int paddingLength) {
+    int positionCount = items.capacity() / PositionBatch.ITEM_LENGTH;
+    return ImportCutoff.beginBatch(
+        context,
+        IntStream.range(0, positionCount)
+            .anyMatch(index -> items.getLong(index * PositionBatch.ITEM_LENGTH + Long.BYTES) != 0),
+        positionCount == PositionBatch.computeCapacity(paddingLength));
   }
 
   private static void importPosition(

@@ -24,9 +24,8 @@ public final class PositionBatch {
   /** Creates an empty batch of positions that get {@code paddingLength} extra bytes each. */
   public PositionBatch(int paddingLength) {
     this.paddingLength = checkPaddingLength(paddingLength);
-    int capacity = (Limits.MAX_UPDATE_LENGTH - ROW_LENGTH) / (ROW_LENGTH + paddingLength);
     items =
-        ByteBuffer.allocate(Math.min(capacity, MAX_POSITION_COUNT) * ITEM_LENGTH)
+        ByteBuffer.allocate(computeCapacity(paddingLength) * ITEM_LENGTH)
             .order(ByteOrder.LITTLE_ENDIAN);
   }
 
@@ -60,6 +59,13 @@ public final class PositionBatch {
     byte[] positions = Arrays.copyOf(items.array(), items.position());
     items.clear();
     return new LoadArguments(paddingLength, positions);
+  }
+
+  /** Returns the number of positions in a full batch. Each may also write its cutoff's row. */
+  static int computeCapacity(int paddingLength) {
+    return Math.min(
+        MAX_POSITION_COUNT,
+        (Limits.MAX_UPDATE_LENGTH - 2 * ROW_LENGTH) / (2 * ROW_LENGTH + paddingLength));
   }
 
   static int checkPaddingLength(int paddingLength) {

@@ -129,7 +129,9 @@ abstract class BookFixture {
     book.advanceTime(Duration.ofMillis(1));
     long timeMs = book.getWallTimeMs();
     book.putRecord(
-        ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(timeMs - age.toMillis(), timeMs, 0));
+        ImportCutoff.TABLE,
+        ImportCutoff.KEY,
+        new ImportCutoff(timeMs - age.toMillis(), timeMs, timeMs));
   }
 
   RiskStatus confirmBook(boolean hasOrders) {

@@ -13,10 +13,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The names, terms and FX rates of a position file. Its ids are provisional until {@link
@@ -94,15 +98,52 @@ public final class FileNames {
             });
   }
 
-  /** Registers the new names, and gives {@code books} the cluster's ids. */
-  public void registerNames(Registry registry, List<Book> books) {
+  /** Gives {@code books} the ids of the registered names, and unused ones for the others. */
+  public void resolveNames(KnownNames known, List<Book> books) {
+    LongHashSet takenIds = new LongHashSet();
+    takenIds.addAll(known.booksByKey().values());
+    known.instrumentsByName().values().forEach(instrument -> takenIds.add(instrument.id()));
+    replaceIds(
+        books,
+        instruments ->
+            instruments.stream()
+                .map(instrument ->
+                    Objects.requireNonNullElseGet(
+                        known.instrumentsByName().get(instrument.name()),
+                        () ->
+                            instrument.withId(
+                                findFreeId(
+                                    count -> Firm.computeInstrumentId(instrument, count),
+                                    takenIds::add))))
+                .toList(),
+        bookNames ->
+            bookNames.stream()
+                .map(name ->
+                    Objects.requireNonNullElseGet(
+                        known.booksByKey().get(NameKind.BOOK.formatKey(name)),
+                        () -> findFreeId(count -> Firm.computeBookId(name, count), takenIds::add)))
+                .toList());
+  }
+
+  /** Registers the new names, gives {@code books} their ids, and returns whether any id changed. */
+  public boolean registerNames(Registry registry, List<Book> books) {
     if (!baseCurrency.isEmpty()) {
       registry.setBaseCurrency(baseCurrency);
     }
+    return replaceIds(
+        books,
+        instruments ->
+            instruments.isEmpty() ? List.of() : registry.registerInstruments(instruments),
+        registry::registerBooks);
+  }
+
+  private boolean replaceIds(
+      List<Book> books,
+      UnaryOperator<List<Instrument>> instrumentResolver,
+      Function<List<String>, List<Long>> bookResolver) {
     Long2LongHashMap changedIds = new Long2LongHashMap(0);
     List<Instrument> instruments = getInstruments();
-    List<Instrument> registered =
-        instruments.isEmpty() ? List.of() : registry.registerInstruments(instruments);
+    List<Instrument> registered = instrumentResolver.apply(instruments);
     instrumentsById.clear();
     termsById.clear();
     for (int index = 0; index < instruments.size(); index++) {
@@ -115,13 +156,15 @@ public final class FileNames {
     List<Book> namedBooks =
         books.stream().filter(book -> namesByBook.containsKey(book.getId())).toList();
     List<String> bookNames = namedBooks.stream().map(book -> formatBook(book.getId())).toList();
-    List<Long> bookIds = registry.registerBooks(bookNames);
+    List<Long> bookIds = bookResolver.apply(bookNames);
+    boolean hasNewBookId = !bookIds.equals(namedBooks.stream().map(Book::getId).toList());
     namesByBook.clear();
     for (int index = 0; index < bookIds.size(); index++) {
       namedBooks.get(index).setId(bookIds.get(index));
       namesByBook.put(bookIds.get(index), bookNames.get(index));
     }
     books.forEach(book -> book.replaceInstruments(changedIds));
+    return hasNewBookId || !changedIds.isEmpty();
   }
 
   boolean hasNames() {
@@ -142,7 +185,7 @@ public final class FileNames {
     statedCurrencies = newStatedCurrencies;
   }
 
-  String formatBook(long id) {
+  public String formatBook(long id) {
     return Objects.requireNonNullElseGet(namesByBook.get(id), () -> Long.toString(id));
   }
 
@@ -154,23 +197,29 @@ public final class FileNames {
     return booksByKey.computeIfAbsent(
         NameKind.BOOK.formatKey(name),
         _ -> {
-          long id = findFreeId(count -> Firm.computeBookId(name, count), namesByBook);
+          long id =
+              findFreeId(
+                  count -> Firm.computeBookId(name, count),
+                  candidate -> !namesByBook.containsKey(candidate));
           namesByBook.put(id, name);
           return id;
         });
   }
 
   Instrument addInstrument(Instrument instrument) {
-    long id = findFreeId(count -> Firm.computeInstrumentId(instrument, count), instrumentsById);
+    long id =
+        findFreeId(
+            count -> Firm.computeInstrumentId(instrument, count),
+            candidate -> !instrumentsById.containsKey(candidate));
     Instrument added = instrument.withId(id);
     instrumentsById.put(id, added);
     return added;
   }
 
-  private static long findFreeId(IntToLongFunction candidates, Long2ObjectHashMap<?> takenIds) {
+  private static long findFreeId(IntToLongFunction candidates, LongPredicate isFree) {
     return IntStream.iterate(0, count -> count + 1)
         .mapToLong(candidates)
-        .filter(id -> !takenIds.containsKey(id))
+        .filter(isFree)
         .findFirst()
         .orElseThrow();
   }

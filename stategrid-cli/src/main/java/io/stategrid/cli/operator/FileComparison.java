@@ -5,6 +5,7 @@ import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 import io.stategrid.Grid;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
+import io.stategrid.cli.csv.FileNames;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.operator.StoredBooks.StoredBook;
 import io.stategrid.risk.BookClaim;
@@ -36,6 +37,8 @@ final class FileComparison {
    * @param overwrites whether the file's quantities and mark prices replace the cluster's
    * @param overwritesLimits whether its limits do
    * @param wasComplete whether the file has completed its name before, and so must halt no book
+   * @param keepsFills whether an interrupted run has passed the comparison with the same cutoff, so
+   *     that a quantity differs only by later executions
    */
   record Options(
       boolean isPartial,
@@ -43,7 +46,8 @@ final class FileComparison {
       boolean dropsHistory,
       boolean overwrites,
       boolean overwritesLimits,
-      boolean wasComplete) {}
+      boolean wasComplete,
+      boolean keepsFills) {}
 
   /** A position that the file omits, and that has had a quantity or an execution. */
   record OmittedPosition(long book, long instrument) {}
@@ -51,6 +55,7 @@ final class FileComparison {
   private static final int MAX_LISTED_COUNT = 50;
 
   private final Registry registry;
+  private final FileNames names;
   private final Options options;
   private final List<FxRate> newRates = new ArrayList<>();
   private final List<String> differences = new ArrayList<>();
@@ -71,14 +76,15 @@ final class FileComparison {
   private long unlistedPositionCount;
   private long missingLimitCount;
 
-  private FileComparison(Registry registry, Options options) {
+  private FileComparison(Registry registry, FileNames names, Options options) {
+    this.names = names;
     this.registry = registry;
     this.options = options;
   }
 
   /** Compares {@code file} with a member that copies {@link StoredBooks#TABLES}. */
   static FileComparison compareFile(Grid grid, PositionFile file, Options options) {
-    FileComparison comparison = new FileComparison(new Registry(grid), options);
+    FileComparison comparison = new FileComparison(new Registry(grid), file.names(), options);
     List.copyOf(file.names().getRatesByCurrency().values())
         .forEach(rate -> comparison.compareRate(file, rate));
     Map<Long, Book> remainingBooks = new HashMap<>();
@@ -137,6 +143,12 @@ final class FileComparison {
   /** Returns whether {@link Options#overwrites} would remove a difference. */
   boolean hasCorrectableValues() {
     return differenceCount > stateDifferenceCount;
+  }
+
+  /** Replaces the omitted positions by those of {@code later}, a comparison of the same file. */
+  void updateOmittedPositions(FileComparison later) {
+    omittedPositions.clear();
+    omittedPositions.addAll(later.omittedPositions);
   }
 
   List<OmittedPosition> getOmittedPositions() {
@@ -301,7 +313,10 @@ final class FileComparison {
     }
     for (int index = 0; index < book.getPositionCount(); index++) {
       Position position = stored.positionsByInstrument.remove(book.getInstrument(index));
-      if (position == null || position.markOnly()) {
+      // A fill that creates a position gives it only its own price.
+      if (position == null
+          || position.markOnly()
+          || (options.keepsFills() && position.markSequence() != 0)) {
         missingPositionCount++;
       } else {
         comparePosition(book, index, position);
@@ -313,7 +328,7 @@ final class FileComparison {
             if (position.quantity() != 0 || position.fillChecksum() != 0) {
               omittedPositions.add(new OmittedPosition(book.getId(), instrument));
             }
-            if (position.quantity() != 0) {
+            if (position.quantity() != 0 && !isChangedByFill(position)) {
               unlistedPositionCount++;
               compareValue(
                   formatPosition(book, instrument),
@@ -367,11 +382,12 @@ final class FileComparison {
     // A price of 0 invalidates the mark, and keeps the stored price.
     long markPrice =
         book.getMarkPrice(index) == 0 ? position.markPrice() : book.getMarkPrice(index);
-    if (position.quantity() == book.getQuantity(index) && position.markPrice() == markPrice) {
+    long quantity = isChangedByFill(position) ? position.quantity() : book.getQuantity(index);
+    if (position.quantity() == quantity && position.markPrice() == markPrice) {
       return;
     }
     if (differenceCount >= MAX_LISTED_COUNT) {
-      differenceCount += position.quantity() == book.getQuantity(index) ? 0 : 1;
+      differenceCount += position.quantity() == quantity ? 0 : 1;
       differenceCount +=
           position.markPrice() == markPrice || (position.ticked() && options.isResumed()) ? 0 : 1;
       return;
@@ -381,7 +397,7 @@ final class FileComparison {
     compareValue(
         location,
         "quantity",
-        instrument.decodeQuantity(book.getQuantity(index)),
+        instrument.decodeQuantity(quantity),
         instrument.decodeQuantity(position.quantity()));
     if (!(position.ticked() && options.isResumed())) {
       compareValue(
@@ -390,6 +406,10 @@ final class FileComparison {
           instrument.decodePrice(markPrice),
           instrument.decodePrice(position.markPrice()));
     }
+  }
+
+  private boolean isChangedByFill(Position position) {
+    return options.keepsFills() && position.fillChecksum() != 0;
   }
 
   private void compareValue(String location, String name, Object fileValue, Object storedValue) {
@@ -411,7 +431,7 @@ final class FileComparison {
     if (!books.isEmpty()) {
       output.printf(
           "The file does not have, and this cluster may not have, the books' %s: %s%n",
-          loss, formatNames(registry, books));
+          loss, formatIds(books.stream().map(names::formatBook).toList()));
     }
   }
 

@@ -9,6 +9,7 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.risk.AssumedCutoff;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.Halt;
 import io.stategrid.risk.ImportState;
@@ -20,10 +21,12 @@ import io.stategrid.risk.RiskScope;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -125,6 +128,11 @@ public final class ImportCommand extends ClusterCommand {
       description = "The expected sum of the books' limits.")
   @Nullable BigDecimal totalLimit;
 
+  /** Some file systems and copy tools truncate a modification time to seconds. */
+  private static final Duration FILE_TIME_PRECISION = Duration.ofSeconds(1);
+
+  private Instant startTime;
+  private Instant fileTime;
   private Instant asOf;
   private @Nullable ControlFile controlFile;
   private Duration executionRetention;
@@ -135,11 +143,13 @@ public final class ImportCommand extends ClusterCommand {
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
+    startTime = hasExplicitCutoff() ? Instant.now() : asOf;
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
     ImportSource source;
     try (var _ = startStep("Reading " + path)) {
       source = new ImportSource(path, format, file -> checkFile(file, output));
     }
+    fileTime = Files.getLastModifiedTime(path).toInstant().plus(FILE_TIME_PRECISION);
     controlFile = ControlFile.findFile(path);
     if (controlFile != null && !controlFile.matchesFile(path)) {
       output.printf(
@@ -166,10 +176,21 @@ public final class ImportCommand extends ClusterCommand {
       PositionFile file;
       try (var _ = startStep("Reading the cluster's books")) {
         grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
-        file = source.registerNames(grid);
+        file = source.resolveNames(grid);
       }
       return importFile(connection, grid, file, importName, output);
     }
+  }
+
+  private boolean hasExplicitCutoff() {
+    return asOfText != null && !asOfText.equalsIgnoreCase("now");
+  }
+
+  /** A file cannot include an execution after its last modification or its first import. */
+  private AssumedCutoff assumeCutoff(long firstStartTimeMs) {
+    long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
+    return new AssumedCutoff(
+        Math.clamp(fileTime.toEpochMilli(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
   }
 
   private FileComparison compareFile(Grid grid, PositionFile file, FileComparison.Options options) {
@@ -208,12 +229,15 @@ public final class ImportCommand extends ClusterCommand {
       String importName,
       PrintWriter output)
       throws InterruptedException {
-    ImportRun run = new ImportRun(file, importName);
+    ImportRun run =
+        new ImportRun(
+            file, importName, asOfText == null ? 0 : asOf.toEpochMilli(), startTime.toEpochMilli());
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete =
-        claim.hasCompletedBefore()
-            || ImportState.hasMigratedCompletion(grid, importName, file.getPositionCount());
+        !claim.hasNewCutoff()
+            && (claim.hasCompletedBefore()
+                || ImportState.hasMigratedCompletion(grid, importName, file.getPositionCount()));
     boolean overwrites = isOverwriteRequested && !wasComplete;
     boolean setsQuantities = !wasComplete && (!isPartial || file.getPositionCount() > 0);
     if (overwrites && setsQuantities && asOfText == null) {
@@ -222,21 +246,37 @@ public final class ImportCommand extends ClusterCommand {
               + " includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was"
               + " loaded");
     }
+    boolean resumesCutoff =
+        setsQuantities
+            && !overwrites
+            && claim.isResumed()
+            && asOfText != null
+            && claim.cutoffMs()
+                == (hasExplicitCutoff() ? asOf.toEpochMilli() : claim.startTimeMs());
+    if (resumesCutoff) {
+      asOf = Instant.ofEpochMilli(claim.cutoffMs());
+      checkCutoffAge("Import a newer file with --overwrite");
+    }
     long cutoffMs = setsQuantities && asOfText != null ? asOf.toEpochMilli() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
     FileComparison.Options options =
         new FileComparison.Options(
-            isPartial, claim.isResumed(), dropsHistory, overwrites, overwritesLimits, wasComplete);
+            isPartial,
+            claim.isResumed(),
+            dropsHistory,
+            overwrites,
+            overwritesLimits,
+            wasComplete,
+            resumesCutoff);
     boolean correctsLimits = isOverwriteRequested && claim.hasNewLimits();
     // A claim ends other imports, so a refused file makes none. Their loads may precede the claims.
     FileComparison comparison = compareFile(grid, file, options);
-    if (overwrites && !isPartial) {
-      if (!checkOmittedBooks(comparison, importName, output)) {
-        return EXIT_NEGATIVE;
-      }
-      if (omittedBooks == OmittedBooks.FLATTEN) {
-        file = file.withBooks(comparison.getUnlistedBooks());
-      }
+    if (overwrites && !isPartial && !checkOmittedBooks(comparison, importName, output)) {
+      return EXIT_NEGATIVE;
+    }
+    PositionFile listedFile = file;
+    if (overwrites && omittedBooks == OmittedBooks.FLATTEN) {
+      file = file.withBooks(comparison.getUnlistedBooks());
     }
     List<Book> positionBooks =
         file.books().stream()
@@ -244,17 +284,18 @@ public final class ImportCommand extends ClusterCommand {
             .toList();
     if (cutoffMs != 0
         && !comparison.hasObstacles()
-        && !checkUnloggedFills(grid, file, options, positionBooks, output)) {
+        && !(checkPartialCutoff(grid, file, positionBooks, output)
+            && checkUnloggedFills(grid, file, options, positionBooks, output))) {
       comparison.printResult(output);
       output.printf("The import \"%s\" has FAILED, and has loaded nothing.%n", importName);
       return EXIT_NEGATIVE;
     }
     if (correctsLimits || !comparison.hasObstacles()) {
-      Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
-      if (cutoffMs != 0) {
-        // From here on, no execution before the cutoff creates a position that the scan misses.
-        run.applyToBooks(grid, positionBooks, BookLoad.beginReplacement(cutoffMs), _ -> false);
+      // Terms are permanent, so a refused file registers none.
+      if (file.names().registerNames(new Registry(grid), listedFile.books())) {
+        return importFile(connection, grid, listedFile, importName, output);
       }
+      Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       comparison = compareFile(grid, file, options);
       correctsLimits =
           correctsLimits
@@ -308,25 +349,33 @@ public final class ImportCommand extends ClusterCommand {
     }
     // The digest says that no mark is older than the file, which an overwrite has yet to ensure.
     run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);
-    // With its copies, this process would receive every row that it loads.
-    grid = connection.joinCluster();
-    if (cutoffMs == 0) {
-      List<Long> newBooks =
-          run.applyToBooks(
-              grid,
-              positionBooks,
-              BookLoad.initializeCutoff(asOf.toEpochMilli()),
-              result -> result.createdCount() > 0);
-      if (!newBooks.isEmpty()) {
-        output.printf("Without --as-of, %d new books are as of now, %s.%n", newBooks.size(), asOf);
+    if (cutoffMs != 0) {
+      // From here on, no execution before the cutoff creates a position that the scan misses.
+      run.applyToBooks(grid, positionBooks, BookLoad.beginReplacement(cutoffMs), _ -> false);
+      if (!isPartial) {
+        comparison.updateOmittedPositions(compareFile(grid, file, options));
       }
     }
-    if (!new PositionLoader(grid, file, comparison, run, output)
-        .loadBooks(overwrites, claim.elapsedSeconds(), cutoffMs)) {
+    // With its copies, this process would receive every row that it loads.
+    grid = connection.joinCluster();
+    AssumedCutoff assumedCutoff = assumeCutoff(claim.startTimeMs());
+    List<Book> newBooks =
+        cutoffMs == 0 && !isPartial
+            ? initializeBooks(grid, run, positionBooks, assumedCutoff, output)
+            : List.of();
+    boolean isLoaded =
+        new PositionLoader(grid, file, comparison, run, output)
+            .loadBooks(overwrites, claim.elapsedSeconds(), cutoffMs, assumedCutoff);
+    if (cutoffMs != 0) {
+      // Every quantity is replaced, even if another value has changed meanwhile.
+      endReplacement(grid, run, positionBooks, output);
+    }
+    if (!isLoaded) {
       FileComparison.compareFile(
               connection.joinCluster(StoredBooks.TABLES),
               file,
-              new FileComparison.Options(isPartial, true, dropsHistory, false, false, wasComplete))
+              new FileComparison.Options(
+                  isPartial, true, dropsHistory, false, false, wasComplete, cutoffMs != 0))
           .printResult(output);
       output.printf(
           "The import \"%s\" has FAILED: rows were written by others before it loaded them. Repeat"
@@ -334,28 +383,49 @@ public final class ImportCommand extends ClusterCommand {
           importName);
       return EXIT_NEGATIVE;
     }
-    if (cutoffMs != 0) {
-      checkCutoffAge("The books stay suspended until a newer file is imported");
-      List<Long> haltedBooks =
-          run.applyToBooks(
-              grid,
-              positionBooks,
-              BookLoad.endReplacement(),
-              result -> result.differingCount() > 0);
-      booksHaltedByCutoff = haltedBooks;
-      output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
-      if (!haltedBooks.isEmpty()) {
-        output.printf(
-            "These books are halted: %s. An import halts a book if a trade before --as-of was"
-                + " amended after it, or if later executions have expired.%n",
-            FileComparison.formatNames(new Registry(grid), haltedBooks));
-      }
+    run.applyToBooks(grid, newBooks, BookLoad.endInitialization(), _ -> false);
+    if (wasComplete && hasExplicitCutoff()) {
+      output.println("These positions have completed this name before, and keep their cutoff.");
     }
     if (!comparison.getBooksLosingLimits().isEmpty()) {
       grid = connection.joinCluster(ControlFile.TABLES.toArray(Table<?>[]::new));
       restoreControls(grid, comparison, !wasComplete, output);
     }
     return completeImport(connection, grid, run, importName, output);
+  }
+
+  /** Gives the new books their cutoff, and returns those that await their positions. */
+  private static List<Book> initializeBooks(
+      Grid grid, ImportRun run, List<Book> books, AssumedCutoff cutoff, PrintWriter output) {
+    Set<Long> ids =
+        Set.copyOf(
+            run.applyToBooks(
+                grid,
+                books,
+                BookLoad.initializeCutoff(cutoff),
+                result -> result.existingCount() > 0));
+    if (!ids.isEmpty()) {
+      output.printf(
+          "Without --as-of, %d new books are as of %s, %s.%n",
+          ids.size(),
+          cutoff.timeMs() == cutoff.uncertainUntilMs() ? "now" : "the file's last modification",
+          Instant.ofEpochMilli(cutoff.timeMs()));
+    }
+    return books.stream().filter(book -> ids.contains(book.getId())).toList();
+  }
+
+  private void endReplacement(Grid grid, ImportRun run, List<Book> books, PrintWriter output) {
+    checkCutoffAge("The books stay suspended until a newer file is imported");
+    booksHaltedByCutoff =
+        run.applyToBooks(
+            grid, books, BookLoad.endReplacement(), result -> result.differingCount() > 0);
+    output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
+    if (!booksHaltedByCutoff.isEmpty()) {
+      output.printf(
+          "These books are halted: %s. An import halts a book if a trade before --as-of was"
+              + " amended after it, or if later executions have expired.%n",
+          FileComparison.formatNames(new Registry(grid), booksHaltedByCutoff));
+    }
   }
 
   /** The books stay halted until they have all their limits. */
@@ -390,6 +460,25 @@ public final class ImportCommand extends ClusterCommand {
     }
   }
 
+  /** Names the books with a later cutoff, and returns whether the import may proceed. */
+  private boolean checkPartialCutoff(
+      Grid grid, PositionFile file, List<Book> books, PrintWriter output) {
+    Map<Long, Integer> leadSecondsByBook =
+        ImportRun.findLaterCutoffs(grid, isPartial ? books : List.of(), asOf.toEpochMilli());
+    if (!leadSecondsByBook.isEmpty()) {
+      output.printf(
+          "The cutoff of a partial file must not precede the book's, but --as-of=%s precedes that"
+              + " of the books %s by up to %s. Import a newer file, or all positions of those"
+              + " books.%n",
+          asOf,
+          FileComparison.formatIds(
+              leadSecondsByBook.keySet().stream().map(file.names()::formatBook).toList()),
+          SettingParser.formatDuration(
+              Duration.ofSeconds(Collections.max(leadSecondsByBook.values()))));
+    }
+    return leadSecondsByBook.isEmpty();
+  }
+
   /** Names the books that could lose a fill, and returns whether the import may proceed. */
   private boolean checkUnloggedFills(
       Grid grid,
@@ -401,7 +490,7 @@ public final class ImportCommand extends ClusterCommand {
     SortedSet<Long> affectedIds =
         UnloggedFills.findAffectedBooks(
             grid, books, asOf.toEpochMilli(), () -> compareFile(grid, file, options));
-    if (affectedIds.isEmpty() || assumesFillsLogged || "now".equalsIgnoreCase(asOfText)) {
+    if (affectedIds.isEmpty() || assumesFillsLogged || !hasExplicitCutoff()) {
       return true;
     }
     output.printf(

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 
@@ -34,6 +36,11 @@ final class ImportRun {
   private long lastStepNs;
 
   ImportRun(PositionFile file, String name) {
+    this(file, name, 0, 0);
+  }
+
+  /** See {@link ImportStep} for the times. */
+  ImportRun(PositionFile file, String name, long cutoffMs, long startTimeMs) {
     claim =
         new ImportStep(
             ImportStep.Kind.CLAIM,
@@ -42,7 +49,9 @@ final class ImportRun {
             file.getPositionCount(),
             file.computeDigest(),
             file.computePositionDigest(),
-            file.computeLimitDigest());
+            file.computeLimitDigest(),
+            cutoffMs,
+            startTimeMs);
   }
 
   /** Throws a {@link GridException} if the step fails, or another run has claimed the name. */
@@ -123,6 +132,25 @@ final class ImportRun {
     }
     window.awaitLoads();
     return matchingIds;
+  }
+
+  /** Returns the seconds by which each book's cutoff follows {@code cutoffMs}, if it does. */
+  static SortedMap<Long, Integer> findLaterCutoffs(Grid grid, List<Book> books, long cutoffMs) {
+    SortedMap<Long, Integer> leadSecondsByBook = new TreeMap<>();
+    LoadWindow window = createWindow(grid);
+    for (Book book : books) {
+      window.submitLoad(
+          RiskModel.LOAD_BOOK,
+          book.getId(),
+          BookLoad.checkPartialCutoff(cutoffMs),
+          result -> {
+            if (result.differingCount() > 0) {
+              leadSecondsByBook.put(book.getId(), result.differingCount());
+            }
+          });
+    }
+    window.awaitLoads();
+    return leadSecondsByBook;
   }
 
   /** Returns {@code load} as this run's. Checks the claim first, unless the last step is recent. */

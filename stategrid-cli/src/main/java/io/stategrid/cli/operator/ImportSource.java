@@ -53,8 +53,8 @@ final class ImportSource {
     }
   }
 
-  /** Registers the file's new names, and returns it with the cluster's ids. */
-  PositionFile registerNames(Grid grid) {
+  /** Returns the file with the cluster's ids, and provisional ones for its new names. */
+  PositionFile resolveNames(Grid grid) {
     KnownNames known = KnownNames.scanRegistry(grid);
     PositionFile content = file;
     if (content == null || !content.names().agreesWith(known)) {
@@ -62,7 +62,7 @@ final class ImportSource {
       validator.accept(content);
     }
     checkNumericNames(grid, content, known);
-    content.names().registerNames(new Registry(grid), content.books());
+    content.names().resolveNames(known, content.books());
     return content;
   }
 

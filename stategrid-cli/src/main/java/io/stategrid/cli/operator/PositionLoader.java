@@ -5,6 +5,7 @@ import io.stategrid.GridException;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.PositionFile;
+import io.stategrid.risk.AssumedCutoff;
 import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.Firm;
@@ -58,9 +59,11 @@ final class PositionLoader {
    * @param overwrites whether to replace the values that the comparison has found to differ
    * @param elapsedSeconds the time since an interrupted run of this import began, or 0
    * @param cutoffMs the cutoff as of which quantities are replaced, or 0 to replace none
+   * @param assumedCutoff that of the positions which are created if {@code cutoffMs} is 0
    * @throws GridException if a load fails, or either a load or a fill may have created a position
    */
-  boolean loadBooks(boolean overwrites, int elapsedSeconds, long cutoffMs) {
+  boolean loadBooks(
+      boolean overwrites, int elapsedSeconds, long cutoffMs, AssumedCutoff assumedCutoff) {
     for (long book : comparison.getBooksToHalt()) {
       submitLoad(book, BookLoad.haltBook(), limits);
     }
@@ -86,7 +89,8 @@ final class PositionLoader {
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
           submitLoad(
               book.getId(),
-              BookLoad.loadPositions(arguments, overwrites, cutoffMs, book.isMarkInvalid(index)),
+              BookLoad.loadPositions(arguments, overwrites, cutoffMs, book.isMarkInvalid(index))
+                  .withAssumedCutoff(assumedCutoff),
               positions);
         }
       }

@@ -35,6 +35,10 @@ final class OperatedCluster implements AutoCloseable {
   record Result(int exitCode, String text) {
     void assertMatches(int expectedExitCode, String... expectedParts) {
       assertEquals(expectedExitCode, exitCode, text);
+      assertContains(expectedParts);
+    }
+
+    void assertContains(String... expectedParts) {
       for (String part : expectedParts) {
         assertTrue(text.contains(part), part + " is not in:\n" + text);
       }
@@ -77,9 +81,43 @@ final class OperatedCluster implements AutoCloseable {
             Stream.of("--settings", settingsFile, "--secret-file", secretFile)));
   }
 
+  /** Runs {@code action} on the command's thread once it has printed {@code cue}. */
+  Result runCommandWithAction(String cue, Runnable action, Object... arguments) {
+    StringWriter text =
+        new StringWriter() {
+          private boolean hasRun;
+
+          @Override
+          public void flush() {
+            if (!hasRun && toString().contains(cue)) {
+              hasRun = true;
+              action.run();
+            }
+          }
+        };
+    Result result =
+        executeCommand(
+            Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--settings", settingsFile, "--secret-file", secretFile)),
+            text);
+    assertTrue(result.text().contains(cue), result::text);
+    return result;
+  }
+
   static Result executeCommand(Stream<Object> arguments) {
-    StringWriter text = new StringWriter();
-    PrintWriter writer = new PrintWriter(text, true);
+    return executeCommand(arguments, new StringWriter());
+  }
+
+  private static Result executeCommand(Stream<Object> arguments, StringWriter text) {
+    PrintWriter writer =
+        new PrintWriter(text, true) {
+          @Override
+          public void print(String string) {
+            super.print(string);
+            flush();
+          }
+        };
     String[] line = arguments.map(Object::toString).toArray(String[]::new);
     int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(line);
     return new Result(exitCode, text.toString());

@@ -9,13 +9,13 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
-import io.stategrid.cli.Main;
 import io.stategrid.cli.RootCommand;
 import io.stategrid.cli.csv.KnownNames;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.AssumedCutoff;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.HaltArguments;
@@ -608,7 +608,9 @@ final class RepeatedImportTest {
     run.claimBooks(grid, file.books(), false);
     FileComparison comparison =
         FileComparison.compareFile(
-            grid, file, new FileComparison.Options(false, false, false, false, false, false));
+            grid,
+            file,
+            new FileComparison.Options(false, false, false, false, false, false, false));
     PositionLoader loader =
         new PositionLoader(
             createGridThatLosesFirstReplies(),
@@ -617,7 +619,9 @@ final class RepeatedImportTest {
             run,
             new PrintWriter(new StringWriter()));
 
-    GridException error = assertThrows(GridException.class, () -> loader.loadBooks(false, 0, 0));
+    GridException error =
+        assertThrows(
+            GridException.class, () -> loader.loadBooks(false, 0, 0, new AssumedCutoff(1, 1)));
 
     assertTrue(error.getMessage().contains("repeating it is safe"), error::getMessage);
     cluster.runCommand("import", path, "--name=D").assertMatches(0, "is complete");
@@ -640,42 +644,10 @@ final class RepeatedImportTest {
 
   /** Overwrites under the name D, and runs {@code action} when the command prints {@code cue}. */
   private int runImport(String cue, Runnable action, Path file, String... options) {
-    StringWriter text =
-        new StringWriter() {
-          private boolean hasRun;
-
-          @Override
-          public void flush() {
-            if (!hasRun && toString().contains(cue)) {
-              hasRun = true;
-              action.run();
-            }
-          }
-        };
-    PrintWriter writer =
-        new PrintWriter(text, true) {
-          @Override
-          public void print(String string) {
-            super.print(string);
-            flush();
-          }
-        };
-    Stream<String> arguments =
-        Stream.of(
-            "import",
-            file.toString(),
-            "--name=D",
-            "--overwrite",
-            AS_OF_NOW,
-            "--settings=" + directory.resolve("settings.yaml"),
-            "--secret-file=" + cluster.secretFile);
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
-    assertTrue(text.toString().contains(cue), text::toString);
-    return exitCode;
+    Stream<Object> arguments = Stream.of("import", file, "--name=D", "--overwrite", AS_OF_NOW);
+    return cluster
+        .runCommandWithAction(cue, action, Stream.concat(arguments, Stream.of(options)).toArray())
+        .exitCode();
   }
 
   private static void bookTrade(Grid member, long quantity) {

@@ -1,0 +1,83 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The cutoff of a quantity that an application loads or corrects. */
+class ImportCutoffTest extends BookFixture {
+  @Test
+  void laterLoadGivesNewPositionItsOwnCutoff() {
+    loadPositions(OTHER_INSTRUMENT, 1);
+    OrderReport includedTrade = createTrade("a", "1", 40);
+    OrderReport otherTrade = createOtherTrade(5);
+    book.advanceTime(Duration.ofMillis(1));
+    importPosition(40, 1);
+
+    reconcileBook(includedTrade, otherTrade);
+    assertEquals(40, getQuantity(INSTRUMENT));
+    assertEquals(6, getQuantity(OTHER_INSTRUMENT));
+  }
+
+  @Test
+  void newPositionOfTradedBookWithoutSourceHasCutoff() {
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 1, 1, "e", ""));
+    OrderReport includedTrade = createTrade("a", "1", 40);
+    book.advanceTime(Duration.ofMillis(1));
+    importPosition(40, 1);
+
+    reconcileBook(includedTrade);
+    assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void loadKeepsLostFillOfOtherPositionWhileLeaseIsValid() {
+    reconcileBook();
+    OrderReport lostTrade = createOtherTrade(5);
+    book.advanceTime(Duration.ofMillis(1));
+    importPosition(40, 1);
+
+    reconcileBook(lostTrade);
+    assertEquals(5, getQuantity(OTHER_INSTRUMENT));
+  }
+
+  @Test
+  void correctedQuantityIncludesEarlierTradeOfFirstStatement() {
+    importPosition(10, 1);
+    OrderReport includedTrade = createTrade("a", "1", 30);
+    book.advanceTime(Duration.ofMillis(1));
+    book.update(RiskModel.CORRECT_QUANTITY, new QuantityArguments(INSTRUMENT, 10, 40));
+
+    reconcileBook(includedTrade);
+    assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void batchesOfOneLoadShareCutoffOfBook() {
+    loadPositions(1000, PositionBatch.computeCapacity(0));
+    book.advanceTime(Duration.ofMillis(50));
+    loadPositions(2000, 10);
+    assertEquals(0, book.countWrittenRows(ImportCutoff.TABLE));
+
+    book.advanceTime(Duration.ofSeconds(2));
+    loadPositions(3000, 10);
+    assertEquals(10, book.countWrittenRows(ImportCutoff.TABLE));
+  }
+
+  private OrderReport createOtherTrade(long quantity) {
+    book.advanceTime(Duration.ofMillis(1));
+    return OrderReport.builder(ReportType.TRADE, OTHER_INSTRUMENT, true)
+        .setExecution(TRADE_DATE, "other", quantity, 1)
+        .setTimeMs(book.getWallTimeMs())
+        .build();
+  }
+
+  private void loadPositions(long firstInstrument, int positionCount) {
+    PositionBatch batch = new PositionBatch(0);
+    for (int index = 0; index < positionCount; index++) {
+      batch.addPosition(firstInstrument + index, 1, 1);
+    }
+    book.update(RiskModel.LOAD_POSITIONS, batch.takeArguments());
+  }
+}

@@ -8,6 +8,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,8 +22,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The firm's names, instruments and FX rates. A text that is no registered name, but a whole
- * number, stands for that id.
+ * The firm's names, instruments and FX rates. A text that is no registered name, but a {@linkplain
+ * #isId number in its plain form}, stands for that id.
  *
  * <p>Thread-safe. Each method is safe to repeat, and throws a {@link GridException} unless the grid
  * has answered. Names never change, so only the first use of each reads the grid.
@@ -31,8 +32,15 @@ public final class Registry {
   /** The tables that it reads. A member that does not copy them asks the primary. */
   public static final List<Table<?>> TABLES = List.of(NameEntry.TABLE, FxRate.TABLE);
 
-  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,19}");
-  private static final Pattern PLAIN_ID = Pattern.compile("-?\\d{1,18}");
+  /** The tables that a member must copy to register an instrument's code with leading zeros. */
+  public static final List<Table<?>> PADDED_NAME_TABLES =
+      List.of(Position.TABLE, OpenOrder.TABLE, BookControls.POSITION_TABLE);
+
+  private static final Pattern NUMBER = Pattern.compile("0|-?[1-9]\\d{0,18}");
+
+  /** Earlier releases let a book's or a desk's name be a longer number. */
+  private static final int MAX_UNNAMED_LENGTH = 18;
+
   private static final int MAX_IN_FLIGHT = 256;
 
   private final Grid grid;
@@ -44,6 +52,29 @@ public final class Registry {
     this.grid = grid;
   }
 
+  /**
+   * Returns whether {@code text} is a 64-bit integer as {@link Long#toString} writes it. Any other
+   * text, such as the account 08123456, is a name, because an order must carry it as it is.
+   */
+  public static boolean isId(String text) {
+    return NUMBER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
+  }
+
+  /**
+   * Throws an IllegalArgumentException if one of {@code names} is a new code with leading zeros
+   * whose number the cluster uses as an id. Earlier releases read the code as that id, so the name
+   * would leave its positions and limits behind. Each registration calls it. For an instrument, the
+   * member must copy {@link #PADDED_NAME_TABLES}.
+   */
+  public void checkPaddedNames(NameKind kind, Collection<String> names) {
+    PaddedCodes.checkUnused(
+        grid,
+        kind,
+        names.stream()
+            .filter(name -> PaddedCodes.isPadded(name) && findEntry(kind, name) == null)
+            .toList());
+  }
+
   /** Returns the id of a book's name, which it registers if it is new. The book gets no limit. */
   public long registerBook(String name) {
     return registerBooks(List.of(name)).getFirst();
@@ -52,6 +83,7 @@ public final class Registry {
   /** Calls {@link #registerBook} for many names at once. */
   public List<Long> registerBooks(List<String> names) {
     names.forEach(name -> checkNewName(NameKind.BOOK, name));
+    checkPaddedNames(NameKind.BOOK, names);
     List<NameEntry> claims =
         awaitAll(
             names,
@@ -67,6 +99,7 @@ public final class Registry {
   /** Returns the id of a desk's name, which it registers if it is new. */
   public long registerDesk(String name) {
     checkNewName(NameKind.DESK, name);
+    checkPaddedNames(NameKind.DESK, List.of(name));
     return registerEntries(List.of(NameEntry.of(NameKind.DESK, name))).getFirst();
   }
 
@@ -84,6 +117,7 @@ public final class Registry {
     String baseCurrency = getBaseCurrency();
     List<NameEntry> expected =
         instruments.stream().map(instrument -> toEntry(instrument, baseCurrency)).toList();
+    checkPaddedNames(NameKind.INSTRUMENT, instruments.stream().map(Instrument::name).toList());
     List<Long> ids = registerEntries(expected);
     List<Instrument> registered = new ArrayList<>();
     for (int index = 0; index < ids.size(); index++) {
@@ -193,10 +227,16 @@ public final class Registry {
 
   private long getId(NameKind kind, String text) {
     Long id =
-        kind != NameKind.INSTRUMENT && PLAIN_ID.matcher(text).matches() ? null : findId(kind, text);
-    if (id == null && !NUMBER.matcher(text).matches()) {
+        kind != NameKind.INSTRUMENT && isId(text) && text.length() <= MAX_UNNAMED_LENGTH
+            ? null
+            : findId(kind, text);
+    if (id == null && !isId(text)) {
       throw new IllegalArgumentException(
-          "%s=%s is not a registered name".formatted(kind.getLabel(), text));
+          "%s=%s is not a registered name%s"
+              .formatted(
+                  kind.getLabel(),
+                  text,
+                  PaddedCodes.isPadded(text) ? ". For the id, omit the leading zeros" : ""));
     }
     return id == null ? Long.parseLong(text) : id;
   }
@@ -204,7 +244,7 @@ public final class Registry {
   /** Commands could no longer address the book or desk with that id. */
   private static void checkNewName(NameKind kind, String name) {
     kind.checkName(name);
-    if (PLAIN_ID.matcher(name).matches()) {
+    if (isId(name) && name.length() <= MAX_UNNAMED_LENGTH) {
       throw new IllegalArgumentException(
           "%s=%s is an id, and needs no name".formatted(kind.getLabel(), name));
     }

@@ -2,6 +2,7 @@ package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.NameKind;
+import io.stategrid.risk.Registry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -27,7 +28,11 @@ final class FieldReader {
   private static final Pattern SUBTOTAL =
       Pattern.compile("(?i)(?:.*\\b)?(?:sub)?totals?:?|sub-?totals?\\b.*|totals? (?:for|of) .*");
   private static final Pattern EXPONENT = Pattern.compile("[-+]?[\\d.,]+[eE][-+]?\\d+");
-  private static final Pattern ACCOUNT_NUMBER = Pattern.compile("\\d[-\\d]*\\d");
+
+  /** An account or a ticker with leading zeros, hyphens or more digits than an id has. */
+  private static final Pattern NUMERIC_CODE = Pattern.compile("\\d[-\\d]*\\d");
+
+  private static final Pattern ESCAPED_NAME = Pattern.compile("'+[-@].*");
   private static final Pattern PLACEHOLDER =
       Pattern.compile("#.*[!?]|#?N/A|n/a|NaN|nan|null|NULL|None");
   private static final Pattern DASH = Pattern.compile("\\p{Sc}?\\h*[-\\u2013\\u2014\\u2212]+");
@@ -78,14 +83,38 @@ final class FieldReader {
     return layout.getField(record, column).isEmpty();
   }
 
+  /** Returns whether the field is empty or a dash. */
+  boolean lacksFigure(CsvRecord record, Column column) {
+    return lacksFigure(layout.getField(record, column));
+  }
+
+  static boolean lacksFigure(String text) {
+    return text.isEmpty() || isDash(text);
+  }
+
+  /** Returns the book or instrument without what keeps a spreadsheet from interpreting it. */
+  String readText(CsvRecord record, Column column) {
+    String text = unwrapText(layout.getField(record, column));
+    return text.startsWith("'") && ESCAPED_NAME.matcher(text).matches() ? text.substring(1) : text;
+  }
+
+  /** Returns the field for which {@link #readText} gives {@code name}. It is no formula. */
+  static String escapeName(String name) {
+    return "'-@".indexOf(name.charAt(0)) >= 0
+            && !Registry.isId(name)
+            && ESCAPED_NAME.matcher("'" + name).matches()
+        ? "'" + name
+        : name;
+  }
+
   /**
    * Returns the name in the book or instrument column, or null if the field is meant as an id.
    *
    * @param isName whether digits alone are a name too
    */
   @Nullable String readName(CsvRecord record, Column column, boolean isName) {
-    String text = unwrapText(layout.getField(record, column));
-    if (text.isEmpty() || isDash(text) || (!isName && !hasLetter(text) && !isAccountNumber(text))) {
+    String text = readText(record, column);
+    if (text.isEmpty() || isDash(text) || (!isName && !hasLetter(text) && !isNumericCode(text))) {
       return null;
     }
     ColumnTitle title = getTitle(column);
@@ -98,9 +127,8 @@ final class FieldReader {
         || text.startsWith("=")
         || text.equalsIgnoreCase(title.text())
         || (SUBTOTAL.matcher(text).matches()
-            && (column == Column.BOOK
-                ? isEmpty(record, Column.MARK_PRICE)
-                : text.indexOf(' ') > 0 && isEmpty(record, Column.MARK_PRICE)))) {
+            && (column == Column.BOOK || text.indexOf(' ') > 0)
+            && lacksFigure(record, Column.MARK_PRICE))) {
       throw createError(record, title, describeSyntaxError(title, text, DecimalSeparator.POINT));
     }
     (column == Column.BOOK ? NameKind.BOOK : NameKind.INSTRUMENT).checkName(text);
@@ -168,6 +196,9 @@ final class FieldReader {
 
   private BigDecimal parseDecimal(CsvRecord record, ColumnTitle title, String field) {
     String text = isIdentifier(title) ? unwrapText(field) : field;
+    if (isIdentifier(title) && Registry.isId(text)) {
+      return new BigDecimal(text);
+    }
     if (layout.format().isDashZero && !isIdentifier(title) && isDash(text)) {
       return BigDecimal.ZERO;
     }
@@ -182,6 +213,7 @@ final class FieldReader {
       throw createError(record, title, "is longer than " + MAX_FIELD_LENGTH + " characters");
     }
     if (decimalSeparator == null
+        && !isIdentifier(title)
         && (text.contains(".") || text.contains(","))
         && DecimalSeparator.POINT.matches(text)) {
       throw createError(record, title, "is ambiguous; pass --decimal-separator point or comma");
@@ -191,6 +223,13 @@ final class FieldReader {
     BigDecimal number = separator.parseNumber(text);
     if (number == null || (isIdentifier(title) && text.charAt(text.length() - 1) < '0')) {
       throw createError(record, title, describeSyntaxError(title, text, separator));
+    }
+    if (isIdentifier(title)) {
+      throw createError(
+          record,
+          title,
+          "is no id: that is a 64-bit integer without a plus sign, a separator or a fraction. Save"
+              + " the column as text");
     }
     for (int index = 0; index < text.length(); index++) {
       if (Character.getType(text.charAt(index)) == Character.CURRENCY_SYMBOL) {
@@ -237,8 +276,8 @@ final class FieldReader {
         : text;
   }
 
-  private static boolean isAccountNumber(String text) {
-    return text.indexOf('-') > 0 && ACCOUNT_NUMBER.matcher(text).matches();
+  private static boolean isNumericCode(String text) {
+    return !Registry.isId(text) && NUMERIC_CODE.matcher(text).matches();
   }
 
   private static boolean hasLetter(String text) {

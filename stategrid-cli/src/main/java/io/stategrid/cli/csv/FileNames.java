@@ -80,6 +80,10 @@ public final class FileNames {
     return terms;
   }
 
+  public List<String> getBookNames() {
+    return new ArrayList<>(namesByBook.values());
+  }
+
   public List<Instrument> getInstruments() {
     return new ArrayList<>(instrumentsById.values());
   }
@@ -89,8 +93,7 @@ public final class FileNames {
     String base = known.baseCurrency();
     return (base.isEmpty()
             || statedCurrencies.stream().allMatch(text -> CurrencyCheck.isSpellingOf(text, base)))
-        && known.instrumentsByName().keySet().stream()
-            .noneMatch(name -> name.chars().noneMatch(Character::isLetter))
+        && known.instrumentsByName().keySet().stream().noneMatch(Registry::isId)
         && getInstruments().stream()
             .allMatch(instrument -> {
               Instrument registered = known.instrumentsByName().get(instrument.name());

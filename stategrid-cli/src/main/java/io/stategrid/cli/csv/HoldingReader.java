@@ -92,7 +92,7 @@ final class HoldingReader {
 
   /** {@code statedCurrency} is the result of {@link RowCurrencies#readCurrency}. */
   Holding readHolding(CsvRecord record, @Nullable String statedCurrency) {
-    String text = layout.getField(record, Column.INSTRUMENT);
+    String text = fields.readText(record, Column.INSTRUMENT);
     Instrument earlier =
         isExport && fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES)
             ? null

@@ -3,6 +3,7 @@ package io.stategrid.cli.csv;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.NameKind;
+import io.stategrid.risk.Registry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class PositionReader {
   private final RowCurrencies rowCurrencies;
   private final HoldingReader holdings;
   private final @Nullable Long onlyBook;
+  private final boolean isExport;
   private final Map<String, BookEntry> booksByText = new HashMap<>();
   private final List<Column> stateColumns;
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
@@ -57,6 +59,7 @@ public final class PositionReader {
     holdings =
         new HoldingReader(layout, format, fields, positionCheck, rowCurrencies, known, names);
     totalsCheck = new TotalsCheck(layout, fields);
+    isExport = layout.hasColumn(Column.FILE_QUANTITY) && layout.hasColumn(Column.ROW_COUNT);
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {
       throw new IllegalArgumentException(
@@ -86,7 +89,7 @@ public final class PositionReader {
   }
 
   private long parseBook(String text) {
-    if (text.matches("-?\\d{1,19}")) {
+    if (Registry.isId(text)) {
       return Long.parseLong(text);
     }
     NameKind.BOOK.checkName(text);
@@ -97,7 +100,13 @@ public final class PositionReader {
     String text = layout.getField(record, Column.BOOK);
     BookEntry entry = booksByText.get(text);
     if (entry == null) {
-      String name = onlyBook == null ? fields.readName(record, Column.BOOK, false) : null;
+      String name =
+          onlyBook == null
+              ? fields.readName(
+                  record,
+                  Column.BOOK,
+                  isExport && !Registry.isId(fields.readText(record, Column.BOOK)))
+              : null;
       if (name != null && booksByText.containsKey(name.replaceFirst("(?i)^total ", ""))) {
         throw fields.createError(record, Column.BOOK, "marks a subtotal; remove it");
       }

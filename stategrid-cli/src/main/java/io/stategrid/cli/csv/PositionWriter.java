@@ -22,7 +22,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Writes position files. No name can begin as a formula does. */
+/** Writes position files. No field begins as a formula does, unless it is a negative number. */
 public final class PositionWriter {
   private static final List<Column> TERMS =
       List.of(
@@ -107,7 +107,7 @@ public final class PositionWriter {
     List<String> fields =
         new ArrayList<>(
             List.of(
-                names.formatBook(book.getId()),
+                FieldReader.escapeName(names.formatBook(book.getId())),
                 "",
                 "",
                 "",
@@ -147,7 +147,9 @@ public final class PositionWriter {
                 book::getInstrument, compareIds(id -> names.getInstrument(id).name())))
         .forEachOrdered(index -> {
           Instrument instrument = names.getInstrument(book.getInstrument(index));
-          fields.set(Column.REQUIRED.indexOf(Column.INSTRUMENT), instrument.name());
+          fields.set(
+              Column.REQUIRED.indexOf(Column.INSTRUMENT),
+              FieldReader.escapeName(instrument.name()));
           fields.set(
               Column.REQUIRED.indexOf(Column.QUANTITY),
               formatQuantity(instrument.decodeQuantity(book.getQuantity(index))));

@@ -219,7 +219,7 @@ public final class StatementReader {
   private Instrument readInstrument(CsvRecord record) {
     boolean isName =
         known != null
-            && known.instrumentsByName().containsKey(layout.getField(record, Column.INSTRUMENT));
+            && known.instrumentsByName().containsKey(fields.readText(record, Column.INSTRUMENT));
     String name =
         fields.readName(record, Column.INSTRUMENT, isName || layout.format().hasInstrumentNames);
     if (name == null) {

@@ -122,7 +122,12 @@ final class TotalsCheck {
 
   /** A spreadsheet sums a column as it is written, with repeated limits and unsigned shorts. */
   private void checkField(CsvRecord record, ColumnTitle title, BigDecimal actual) {
-    BigDecimal declared = fields.readDecimal(record, title);
+    BigDecimal declared =
+        fields.readDecimal(
+            record,
+            title.column() == Column.INSTRUMENT
+                ? new ColumnTitle(title.index(), title.text(), Column.ROW_COUNT, List.of(), null)
+                : title);
     if (!summedTitles.contains(title) || declared.compareTo(columnSums[title.index()]) != 0) {
       Column column = title.column() == Column.INSTRUMENT ? Column.ROW_COUNT : title.column();
       ControlTotals.checkTotal(column.getTitle(), declared, actual);

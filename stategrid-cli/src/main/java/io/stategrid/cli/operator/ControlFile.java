@@ -233,7 +233,7 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
       return RiskScope.FIRM;
     }
     return RiskScope.ofDesk(
-        SetLimitCommand.isId(desk) ? registry.getDeskId(desk) : registry.registerDesk(desk));
+        Registry.isId(desk) ? registry.getDeskId(desk) : registry.registerDesk(desk));
   }
 
   private static <T> List<List<T>> divideList(List<T> items) {

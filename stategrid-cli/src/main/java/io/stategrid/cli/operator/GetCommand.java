@@ -64,7 +64,7 @@ public final class GetCommand extends ClusterCommand {
       book = registry.getBookId(bookText);
       for (String text : instrumentTexts) {
         instruments.add(
-            text.matches("-?\\d{1,18}")
+            Registry.isId(text) && !Firm.isNamed(Long.parseLong(text))
                 ? Instrument.ofUnnamedId(Long.parseLong(text))
                 : registry.getInstrument(text));
       }

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -170,16 +171,26 @@ public final class ImportCommand extends ClusterCommand {
         throw e;
       }
       checkCutoffAge("Nothing was loaded");
-      List<Table<?>> tables = new ArrayList<>(List.of(StoredBooks.TABLES));
-      tables.add(ImportState.TABLE);
       Grid grid;
       PositionFile file;
       try (var _ = startStep("Reading the cluster's books")) {
-        grid = connection.joinCluster(tables.toArray(Table<?>[]::new));
+        grid =
+            joinCluster(
+                connection,
+                Stream.concat(Stream.of(StoredBooks.TABLES), Stream.of(ImportState.TABLE)));
         file = source.resolveNames(grid);
       }
       return importFile(connection, grid, file, importName, output);
     }
+  }
+
+  /** Starts a member that copies {@code tables}, and can register any name. */
+  private static Grid joinCluster(ClusterConnection connection, Stream<Table<?>> tables)
+      throws InterruptedException {
+    return connection.joinCluster(
+        Stream.concat(tables, Registry.PADDED_NAME_TABLES.stream())
+            .distinct()
+            .toArray(Table<?>[]::new));
   }
 
   private boolean hasExplicitCutoff() {
@@ -388,7 +399,7 @@ public final class ImportCommand extends ClusterCommand {
       output.println("These positions have completed this name before, and keep their cutoff.");
     }
     if (!comparison.getBooksLosingLimits().isEmpty()) {
-      grid = connection.joinCluster(ControlFile.TABLES.toArray(Table<?>[]::new));
+      grid = joinCluster(connection, ControlFile.TABLES.stream());
       restoreControls(grid, comparison, !wasComplete, output);
     }
     return completeImport(connection, grid, run, importName, output);

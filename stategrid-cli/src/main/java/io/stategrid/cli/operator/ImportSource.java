@@ -7,6 +7,7 @@ import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.Instrument;
+import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Registry;
 import java.nio.file.Path;
@@ -61,6 +62,11 @@ final class ImportSource {
       content = PositionReader.readFile(path, format, known);
       validator.accept(content);
     }
+    Registry registry = new Registry(grid);
+    registry.checkPaddedNames(NameKind.BOOK, content.names().getBookNames());
+    registry.checkPaddedNames(
+        NameKind.INSTRUMENT,
+        content.names().getInstruments().stream().map(Instrument::name).toList());
     checkNumericNames(grid, content, known);
     content.names().resolveNames(known, content.books());
     return content;
@@ -70,7 +76,7 @@ final class ImportSource {
   private static void checkNumericNames(Grid grid, PositionFile content, KnownNames known) {
     Map<Long, String> namesByNumber = new HashMap<>();
     for (Instrument instrument : content.names().getInstruments()) {
-      if (instrument.name().matches("\\d{1,18}")
+      if (Registry.isId(instrument.name())
           && !known.instrumentsByName().containsKey(instrument.name())) {
         namesByNumber.put(Long.parseLong(instrument.name()), instrument.name());
       }

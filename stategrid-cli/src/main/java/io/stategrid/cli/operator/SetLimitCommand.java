@@ -92,7 +92,9 @@ public final class SetLimitCommand extends ControlCommand {
     RiskScope scope;
     if (createsBook && book != null) {
       scope = createBook(session, book);
-    } else if (scopeOptions.desk != null && !addedBooks.isEmpty() && !isId(scopeOptions.desk)) {
+    } else if (scopeOptions.desk != null
+        && !addedBooks.isEmpty()
+        && !Registry.isId(scopeOptions.desk)) {
       scope = RiskScope.ofDesk(registry.registerDesk(scopeOptions.desk));
     } else {
       scope = scopeOptions.getScope(registry);
@@ -143,14 +145,12 @@ public final class SetLimitCommand extends ControlCommand {
       throw new IllegalArgumentException("--create needs --net");
     }
     long book =
-        isId(name) ? session.registry().getBookId(name) : session.registry().registerBook(name);
+        Registry.isId(name)
+            ? session.registry().getBookId(name)
+            : session.registry().registerBook(name);
     // The limit is 0 until the change sets it together with the others.
     session.grid().update(RiskModel.CREATE_BOOK, book, new AmountArguments(0)).getValueOrThrow();
     return RiskScope.ofBook(book);
-  }
-
-  static boolean isId(String text) {
-    return text.matches("-?(0|[1-9]\\d*)");
   }
 
   private static void parseLimit(

@@ -32,7 +32,7 @@ class PositionReaderTest {
             + "2;;;;5",
         "sep=\t\n"
             + "LIMIT\tMarkPrice\tdesk\tquantity\tinstrument\tbook\n"
-            + "9 000\t$1,234.50\tx\t(1,200)\t007\t1\n"
+            + "9 000\t$1,234.50\tx\t(1,200)\t7\t1\n"
             + "5\t\t\t\t\t2\n",
         HEADER + " 1 , \"7\" ,1200-,\"1,234.5000000\"\n1,,,,9'000\n2,,,,+5.0\n",
         "book|instrument|quantity|mark_price|limit\r"
@@ -68,6 +68,10 @@ class PositionReaderTest {
           1,7,--5,1|is not a number
           1,7,1$5,1|is not a number
           Subtotal,,5,|book="Subtotal" marks a total row
+          1,7.0,5,1|instrument="7.0" is no id
+          +1,7,5,1|book="+1" is no id
+          -0,7,5,1|book="-0" is no id
+          1,"1,234",5,1.5|instrument="1,234" is no id
           1,7,5,1;Total,,6,|line 3: quantity=6 is declared, but the rows give 5
           1,7,5,1;Total,2,5,|line 3: row_count=2 is declared, but the rows give 1
           1,7,5,1;Total,,5,;Total,,5,|remove the subtotals

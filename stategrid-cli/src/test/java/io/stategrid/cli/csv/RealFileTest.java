@@ -1,6 +1,7 @@
 package io.stategrid.cli.csv;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +44,9 @@ class RealFileTest {
           book,instrument,qty,Price,MV;1,CALL,-5,2.15,-1075;1,BILL,1000,99.5,995;1,ES,2,5912.25,591225|--derive-multipliers|1 CALL -5 2.1500 -1075.0000;1 BILL 1000 99.5000 995.0000;1 ES 2 5912.2500 591225.0000
           book,instrument,qty,MV;1,X,4,10;1,Cash,,-7.5|--derive-prices|1 X 4 2.5000 10.0000;1 Cash -7.5 1.0000 -7.5000
           @,MV;1,BOND,1000,99.5,1005;1,LIRA,100,10,23.1|--derive-multipliers;--derive-prices|1 BOND 1000 100.5000 1005.0000;1 LIRA 100 0.2310 23.1000
+          @;08123456,000001,1,2;08123456,0001,1,3;8123456,1,1,4;40817810099910004312,1,1,5||08123456 000001 1 2.0000 2.0000;08123456 0001 1 3.0000 3.0000;8123456 1 1 4.0000 4.0000;40817810099910004312 1 1 5.0000 5.0000
+          instrument,qty,mark;7,1,2|--book=007|007 7 1 2.0000 2.0000
+          @;1, -XYZ270115C50,1,2;1,''-A,1,3||1 -XYZ270115C50 1 2.0000 2.0000;1 '-A 1 3.0000 3.0000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000
@@ -52,6 +57,8 @@ class RealFileTest {
     assertEquals(expected, describePositions(file));
     Path export = directory.resolve("export.csv");
     PositionWriter.writeFile(export, file);
+    assertFalse(
+        Pattern.compile("(?m)(?:^|,)\"?[-=+@]\\p{L}").matcher(Files.readString(export)).find());
     PositionFile exported = PositionReader.readFile(export, new PositionFormat(), KnownNames.NONE);
     assertEquals(file.computePositionDigest(), exported.computePositionDigest());
     assertEquals(file.totals(), exported.totals());
@@ -67,6 +74,7 @@ class RealFileTest {
           @;1,X,1,1|--column=colour=1|must be MEANING=TITLE
           @;1,X,1,1|--book=A|--book needs a file without a book column
           @;1,X,1,1|--multiplier=Y=5|which is no name of the file
+          @;1,-2+3*A1,1,1||none of = + - @ first
           @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
           @;1,7,1,1.08345||pass --instrument-names

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Grid;
 import io.stategrid.risk.Firm;
@@ -165,6 +166,32 @@ final class NamedImportTest {
         .registerInstrument(new Instrument("7203", "", BigDecimal.TEN));
     runOnFile("import", POSITIONS + "2,7203,3,1\n").assertMatches(0);
     cluster.runCommand("get", 2, 7203).assertMatches(0, "exposure: 30.0000", "7203: quantity=3 ");
+  }
+
+  @Test
+  void paddedCodeIsNameUnlessClusterUsesItsNumberAsId() throws IOException {
+    String header = "book,instrument,quantity,mark_price,limit\n";
+    Registry registry = new Registry(cluster.members.getMember(0));
+    runOnFile("import", header + "8123456,700,0,50,1000\n").assertMatches(0);
+    assertThrows(IllegalArgumentException.class, () -> registry.getBookId("08123456"));
+    assertThrows(IllegalArgumentException.class, () -> registry.getInstrument("0700"));
+    assertThrows(IllegalArgumentException.class, () -> registry.getDeskId("+5"));
+    runOnFile("import", header + "08123456,7,1,50,1000\n")
+        .assertMatches(2, "has the id 8123456", "limit of 0");
+    runOnFile("import", header + "B,0700,1,50,1000\n")
+        .assertMatches(2, "has the id 700 in book=8123456");
+    cluster
+        .runCommand("set-limit", "--book=08123456", "--create", "--net=5")
+        .assertMatches(2, "has the id 8123456");
+    cluster.runCommand("set-limit", "--desk=5", "--add-books=8123456").assertMatches(0);
+    assertThrows(IllegalArgumentException.class, () -> registry.registerDesk("05"));
+
+    runOnFile("import", header + "8123456,700,0,0,0\n", "--overwrite", "--partial", "--as-of=now")
+        .assertMatches(0);
+    runOnFile("import", header + "08123456,0700,2,50,1000\n").assertMatches(0);
+    cluster
+        .runCommand("get", "08123456", "0700")
+        .assertMatches(0, "book=08123456", "0700: quantity=2 ");
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.stategrid.risk.AllowanceProcessors.Reply;
 import io.stategrid.risk.AllowanceProcessors.Report;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A holder's totals and unrecorded orders in one book. Not thread-safe. What is granted is first
@@ -19,7 +18,7 @@ final class AllowanceBalance {
   private static final int PRICE = 2;
   private static final int AMOUNT = 3;
   private static final int BOOK_SEQUENCE = 4;
-  private static final int TIME_NS = 5;
+  private static final int TIME_MS = 5;
   private static final int MARK_PRICE = 6;
   private static final int EXPOSURE = 7;
   private static final int WORST_NET_AMOUNT = 8;
@@ -92,9 +91,9 @@ final class AllowanceBalance {
 
   /** Keeps what the check of the last charged order has read, for its {@link Decision}. */
   void describeLastCheck(
-      long timeNs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
+      long timeMs, long markPrice, long exposure, long worstNetAmount, long netLimit) {
     int offset = getRingIndex(acceptedCount - 1) * ORDER_LENGTH;
-    orders[offset + TIME_NS] = timeNs;
+    orders[offset + TIME_MS] = timeMs;
     orders[offset + MARK_PRICE] = markPrice;
     orders[offset + EXPOSURE] = exposure;
     orders[offset + WORST_NET_AMOUNT] = worstNetAmount;
@@ -144,7 +143,7 @@ final class AllowanceBalance {
         || state == State.REVOKED;
   }
 
-  Report createReport(long requestedAmount, long nowNs) {
+  Report createReport(long requestedAmount) {
     List<OrderRecord> records = new ArrayList<>();
     long endCount = recordedCount;
     for (int length = 0; endCount < acceptedCount; endCount++) {
@@ -170,7 +169,7 @@ final class AllowanceBalance {
                   orders[offset + EXPOSURE],
                   orders[offset + WORST_NET_AMOUNT],
                   orders[offset + NET_LIMIT]),
-              Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - orders[offset + TIME_NS]))));
+              orders[offset + TIME_MS]));
     }
     // A total that would overflow stays as it is, and orders fall back to the owner.
     boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;

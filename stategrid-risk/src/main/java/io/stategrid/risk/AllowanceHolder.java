@@ -14,6 +14,12 @@ final class AllowanceHolder {
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
   private static final long STALE_READ_INTERVAL_NS = 10_000_000;
+
+  /**
+   * About 28 billion, so that the allowances of books without limits leave the sums their range.
+   */
+  private static final long MAX_AMOUNT = 1L << 48;
+
   private static final int IDLE_DIVISOR = 16;
   private static final int BUSY_DIVISOR = 8;
   private static final int MAX_BUSY_BOOK_COUNT = 4;
@@ -64,7 +70,7 @@ final class AllowanceHolder {
   AllowanceHolder(Grid grid, LocalCheck check, long maxAmount, long waitNs, long nowNs) {
     this.grid = grid;
     this.check = check;
-    this.maxAmount = maxAmount;
+    this.maxAmount = Math.min(maxAmount, MAX_AMOUNT);
     this.waitNs = waitNs;
     balance = check.balance;
     nextRenewalNs = nextRefillNs = nextReportNs = nextBookReadNs = nowNs;
@@ -150,7 +156,7 @@ final class AllowanceHolder {
         long requestedAmount = resizeBalance(nowNs);
         boolean isDue = requestedAmount > 0 || balance.hasChanges() || nowNs - nextRenewalNs >= 0;
         if (isDue && nowNs - nextReportNs >= 0) {
-          report = balance.createReport(requestedAmount, nowNs);
+          report = balance.createReport(requestedAmount);
         }
       }
       // The second bound is the demand of one and a half sum intervals.
@@ -182,7 +188,7 @@ final class AllowanceHolder {
     }
     nextRenewalNs = reportTimeNs + Math.max(RETRY_INTERVAL_NS, reply.validityMs() * 400_000);
     synchronized (check) {
-      check.setReply(reply, reportTimeNs);
+      check.setReply(reply, reportTimeNs, nowNs);
       if (balance.applyReply(report, reply)) {
         grantTimeNs = nowNs;
         hasUnverifiedAmount = true;

@@ -10,10 +10,7 @@ final class BookTotalRows {
   final Row<?>[] rows = {exposure, limit, controls};
 
   WorstCases computeWorstCases() {
-    return new WorstCases(
-        WorstCases.computeNetAmount(exposure, limit, controls, 1),
-        WorstCases.computeNetAmount(exposure, limit, controls, -1),
-        WorstCases.computeGrossAmount(exposure, limit, controls));
+    return WorstCases.computeWorstCases(exposure, limit, controls);
   }
 
   long computeHeadroom() {

@@ -21,17 +21,30 @@ final class CheckedOrders {
       String orderId,
       long token,
       String caller,
-      long replacementToken) {
+      long replacementToken,
+      String legs) {
     Request(long instrument, long quantity, long price, String orderId, long token, String caller) {
-      this(instrument, quantity, price, orderId, token, caller, 0);
+      this(instrument, quantity, price, orderId, token, caller, 0, "");
     }
 
     Request(OrderArguments order, long token, String caller) {
-      this(order.instrument(), order.quantity(), order.price(), order.orderId(), token, caller);
+      this(order, token, caller, 0);
+    }
+
+    Request(OrderArguments order, long token, String caller, long replacementToken) {
+      this(
+          order.instrument(),
+          order.quantity(),
+          order.price(),
+          order.orderId(),
+          token,
+          caller,
+          replacementToken,
+          order.legs());
     }
 
     OrderArguments getOrder() {
-      return new OrderArguments(instrument, quantity, price, orderId);
+      return new OrderArguments(instrument, quantity, price, orderId, true, legs);
     }
   }
 
@@ -119,7 +132,7 @@ final class CheckedOrders {
                     new RiskScope(refusal.scopeKind(), refusal.scopeId()),
                     refusal.detail()),
                 DecisionRows.observeBook(context, refusal.instrument(), refusal.quantity()),
-                0);
+                context.getWallTimeMs());
           }
           result.set(new ChangeResult(RiskStatus.APPLIED));
         });
@@ -132,14 +145,7 @@ final class CheckedOrders {
     String orderId = request.orderId();
     boolean isNew = !OrderRows.getState(context, orderId).exists();
     boolean hadOrders = BookRows.getLimitRow(context).getBoolean(BookLimit.HAS_ORDERS);
-    OrderCheck check =
-        OrderProcessors.addOrder(
-            context,
-            orderId,
-            request.instrument(),
-            request.quantity(),
-            request.price(),
-            request.token());
+    OrderCheck check = OrderProcessors.addOrder(context, request.getOrder(), request.token());
     recordCheck(context, Decision.Kind.ORDER, request, check, result);
     Row<OrderState> order = OrderRows.getState(context, orderId);
     if (check.status() != RiskStatus.APPLIED && isNew && order.exists()) {
@@ -177,16 +183,13 @@ final class CheckedOrders {
     if (!OrderRows.isOpen(order)) {
       return OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
     }
-    long instrument = request.instrument();
-    int side = Long.signum(request.quantity());
-    if (order.getLong(OrderState.INSTRUMENT) != instrument
-        || order.getInt(OrderState.SIDE) != side
+    if (!OrderProcessors.matchesOrder(order, request.getOrder())
         || order.getLong(OrderState.LEAVES) < Math.absExact(request.quantity())
         || order.getLong(OrderState.PRICE) < Math.absExact(request.price())) {
       return OrderCheck.createRefusal(RiskStatus.DUPLICATE);
     }
-    OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
-    return refusal != null ? refusal : OrderLimits.checkTotals(context, instrument, side);
+    return OrderProcessors.checkReservation(
+        context, OrderProcessors.describeOrder(order, request.quantity(), request.price()), true);
   }
 
   private static boolean releaseOrder(ProcessorContext context, Refusal request) {

@@ -78,13 +78,13 @@ final class DecisionRows {
       OrderArguments order,
       OrderDecision decision,
       Observation seen,
-      long ageMs) {
+      long timeMs) {
     addRecord(
         context,
         new Decision(
             kind,
             decision.status(),
-            context.getWallTimeMs() - ageMs,
+            timeMs,
             context.getLossEpoch(),
             decision.scope().kind(),
             decision.scope().id(),

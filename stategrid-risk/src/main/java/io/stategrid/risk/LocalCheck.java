@@ -58,6 +58,11 @@ final class LocalCheck {
   private @Nullable Reply reply;
   private long reportTimeNs;
 
+  /** The owner's wall time at {@link #replyTimeNs}. */
+  private long replyWallTimeMs;
+
+  private long replyTimeNs;
+
   /** Links the checks whose balance the agent has yet to look at. */
   @Nullable LocalCheck nextChanged;
 
@@ -105,10 +110,17 @@ final class LocalCheck {
     return nextChanged;
   }
 
-  /** Keeps the owner's reply to a report that was sent after {@code timeNs}. */
-  void setReply(Reply newReply, long timeNs) {
+  /** Keeps the owner's reply to a report that ran between {@code sendTimeNs} and {@code nowNs}. */
+  void setReply(Reply newReply, long sendTimeNs, long nowNs) {
     reply = newReply;
-    reportTimeNs = timeNs;
+    reportTimeNs = sendTimeNs;
+    replyTimeNs = nowNs;
+    // The round trip bounds the owner's clock. After a slow one, this host's clock is more precise.
+    replyWallTimeMs =
+        Math.clamp(
+            timer.getWallTimeMs(),
+            newReply.wallTimeMs(),
+            newReply.wallTimeMs() + Math.ceilDiv(nowNs - sendTimeNs, MILLISECOND_NS));
   }
 
   /** Keeps the result of the sums of the book's parents in one version of the hierarchy. */
@@ -144,27 +156,29 @@ final class LocalCheck {
       return RiskStatus.NO_VALID_MARK;
     }
     long markPrice = rows.position.getLong(Position.MARK_PRICE);
-    if (OrderLimits.computeDistance(price, markPrice)
-        > rows.totals.controls.getLong(BookControls.COLLAR)) {
-      return RiskStatus.PRICE_OUTSIDE_COLLAR;
+    long amount = OrderLimits.computeAmount(rows.terms, instrument, quantity, price, markPrice);
+    status = OrderLimits.compareTerms(rows.totals.controls, amount, price, markPrice);
+    if (status != RiskStatus.APPLIED) {
+      return status;
     }
-    long valuedPrice = OrderLimits.selectPrice(price, markPrice);
-    long amount =
-        Valuation.computeOrderValue(rows.terms, instrument, Math.absExact(quantity), valuedPrice);
-    if (amount > rows.totals.controls.getLong(BookControls.MAX_ORDER_AMOUNT)) {
-      return RiskStatus.ORDER_TOO_LARGE;
-    }
-    if ((hasPositionLimits && rows.positionLimit.exists()) || !isPlainId(orderId)) {
+    if ((hasPositionLimits && rows.positionLimit.exists())
+        || !isPlainId(orderId)
+        || !OrderLimits.isLocalQuantity(rows.totals, rows.position, rows.terms, quantity)) {
       return RiskStatus.OWNER_REQUIRED;
     }
     markChanged();
     BookTotalRows totals = rows.totals;
     if (!balance.tryCharge(
-        instrument, quantity, price, orderId, amount, totals.limit.getLong(BookLimit.SEQUENCE))) {
+        instrument,
+        quantity,
+        price,
+        orderId,
+        amount,
+        BookRows.getSequence(totals.exposure, totals.limit))) {
       return RiskStatus.NO_ALLOWANCE;
     }
     balance.describeLastCheck(
-        nowNs,
+        replyWallTimeMs + (nowNs - replyTimeNs) / MILLISECOND_NS,
         markPrice,
         totals.exposure.getLong(BookExposure.EXPOSURE),
         WorstCases.computeNetAmount(

@@ -5,11 +5,12 @@ package io.stategrid.risk;
  *
  * @param value what the order would have made of the quantity that refuses it
  * @param limit that quantity's limit
- * @param direction 1 if the order's fills raise the exposure, -1 if they lower it, and 0 for a
- *     replacement that holds no more
+ * @param direction 1 if the order's fills raise the exposure, -1 if they lower it, {@link
+ *     #BOTH_DIRECTIONS} for a spread whose legs do both, and 0 for a replacement that holds no more
  * @param closing whether the order, with its side's open orders, at most closes its position
  * @param reducing whether it is closing, and no allowance of the book can have unrecorded orders
  * @param needsVerification {@link BookControls#needsVerification} at the reservation
+ * @param instrument that of an exceeded position limit
  */
 record OrderCheck(
     RiskStatus status,
@@ -19,12 +20,28 @@ record OrderCheck(
     boolean closing,
     boolean reducing,
     boolean needsVerification,
-    long lossEpoch) {
+    long lossEpoch,
+    long instrument) {
+  static final int BOTH_DIRECTIONS = 2;
+
   static OrderCheck createRefusal(RiskStatus status) {
     return createRefusal(status, 0, 0);
   }
 
   static OrderCheck createRefusal(RiskStatus status, long value, long limit) {
-    return new OrderCheck(status, value, limit, 0, false, false, false, 0);
+    return new OrderCheck(status, value, limit, 0, false, false, false, 0, 0);
+  }
+
+  static OrderCheck createPositionRefusal(long instrument, long quantity, long maxQuantity) {
+    return new OrderCheck(
+        RiskStatus.POSITION_LIMIT_EXCEEDED,
+        quantity,
+        maxQuantity,
+        0,
+        false,
+        false,
+        false,
+        0,
+        instrument);
   }
 }

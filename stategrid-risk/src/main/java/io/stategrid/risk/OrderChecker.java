@@ -140,10 +140,13 @@ public final class OrderChecker {
     return checkLocally(book, instrument.getRegisteredId(), quantity, price, orderId);
   }
 
-  /** Works as the other forms, for any instrument. */
+  /** Works as the other forms, for any instrument. An order with legs is {@code OWNER_REQUIRED}. */
   public RiskStatus tryReserve(long book, OrderArguments order) {
     order.checkScale();
-    return checkLocally(book, order.instrument(), order.quantity(), order.price(), order.orderId());
+    OrderArguments.checkQuantity(order.quantity());
+    return order.legs().isEmpty()
+        ? checkLocally(book, order.instrument(), order.quantity(), order.price(), order.orderId())
+        : RiskStatus.OWNER_REQUIRED;
   }
 
   /** Returns whether a desk or the firm lists the book, as {@link #openAllowance} requires. */
@@ -224,7 +227,9 @@ public final class OrderChecker {
    * it is accepted. The order then holds the larger quantity at the larger price, also after its
    * last fill, until a {@link Reconciler}'s {@code STATUS} report ends it or has {@code
    * replacementId} as its client order id, a statement settles it, or {@link #releaseReplacement}.
-   * One that holds no more passes an exceeded limit.
+   * One that holds no more passes an exceeded limit. One that only lowers the quantity of an
+   * acknowledged order also passes the largest order and the collar. Declared legs keep their
+   * ratios.
    *
    * @param order its id in the book, its new price, and its new quantity including its fills
    * @return the status {@code UNKNOWN_ORDER} unless such an order works on that side
@@ -235,13 +240,7 @@ public final class OrderChecker {
     awaitRecords(book);
     Request request =
         new Request(
-            order.instrument(),
-            order.quantity(),
-            order.price(),
-            order.orderId(),
-            lastToken.incrementAndGet(),
-            caller,
-            OrderReport.computeDigest(replacementId));
+            order, lastToken.incrementAndGet(), caller, OrderReport.computeDigest(replacementId));
     return reserveAtOwner(book, request, CheckedOrders.REPLACE, CheckedOrders.RELEASE_REPLACEMENT);
   }
 
@@ -433,9 +432,7 @@ public final class OrderChecker {
     boolean isHalt =
         check.status() == RiskStatus.HALTED || check.status() == RiskStatus.REDUCE_ONLY;
     OrderDecision halt = isHalt ? readBookHalts(book, false) : null;
-    return halt != null
-        ? halt
-        : OrderDecision.fromValues(check.status(), book, check.value(), check.limit());
+    return halt != null ? halt : OrderDecision.fromCheck(check, book);
   }
 
   /** Makes one attempt, and repeats it in the background for as long as the member runs. */

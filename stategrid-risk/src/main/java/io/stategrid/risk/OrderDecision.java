@@ -14,19 +14,22 @@ public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
     return status == RiskStatus.APPLIED;
   }
 
-  /**
-   * Describes a comparison.
-   *
-   * @param value what the order would have made of the limited quantity
-   */
-  static OrderDecision fromValues(RiskStatus status, RiskScope scope, long value, long limit) {
+  /** Describes the comparison by which {@code scope} has decided. */
+  static OrderDecision fromCheck(OrderCheck check, RiskScope scope) {
+    RiskStatus status = check.status();
+    long value = check.value();
+    long limit = check.limit();
+    int decimalPlaces = Firm.getQuantityDecimalPlaces(check.instrument());
     String detail =
         switch (status) {
           case LIMIT_EXCEEDED -> describeAmounts("worstNet", value, "netLimit", limit);
           case GROSS_LIMIT_EXCEEDED -> describeAmounts("worstGross", value, "grossLimit", limit);
           case ORDER_TOO_LARGE -> describeAmounts("orderAmount", value, "maxOrderAmount", limit);
           case POSITION_LIMIT_EXCEEDED ->
-              "worstQuantity=%d exceeds maxQuantity=%d".formatted(value, limit);
+              "worstQuantity=%s exceeds maxQuantity=%s"
+                  .formatted(
+                      Instrument.decodeQuantity(value, decimalPlaces).toPlainString(),
+                      Instrument.decodeQuantity(limit, decimalPlaces).toPlainString());
           case PRICE_OUTSIDE_COLLAR ->
               "the price is basisPoints=%d from the mark, beyond collar=%d".formatted(value, limit);
           default -> "";

@@ -10,19 +10,11 @@ final class OrderProcessors {
 
   static void reserveOrder(
       ProcessorContext context, Value<OrderArguments> arguments, Value<RiskResult> result) {
-    Firm.checkScale(
-        arguments.getLong(OrderArguments.INSTRUMENT),
-        arguments.getBoolean(OrderArguments.USES_INSTRUMENT_SCALE));
-    OrderCheck check =
-        addOrder(
-            context,
-            StringKeys.copyKey(arguments, OrderArguments.ORDER_ID),
-            arguments.getLong(OrderArguments.INSTRUMENT),
-            arguments.getLong(OrderArguments.QUANTITY),
-            arguments.getLong(OrderArguments.PRICE),
-            0);
+    OrderArguments order = arguments.get();
+    order.checkScale();
+    OrderCheck check = addOrder(context, order, 0);
     if (check.status() == RiskStatus.APPLIED) {
-      recordCheck(context, Decision.Kind.ORDER, "", arguments.get(), check);
+      recordCheck(context, Decision.Kind.ORDER, "", order, check);
     }
     BookRows.finishLimitUpdate(context, check.status(), BookRows.getLimitRow(context), result);
   }
@@ -41,9 +33,9 @@ final class OrderProcessors {
           kind,
           caller,
           order,
-          OrderDecision.fromValues(check.status(), book, check.value(), check.limit()),
+          OrderDecision.fromCheck(check, book),
           DecisionRows.observeBook(context, order.instrument(), order.quantity()),
-          0);
+          context.getWallTimeMs());
     }
   }
 
@@ -51,14 +43,14 @@ final class OrderProcessors {
       ProcessorContext context, Value<IdArguments> arguments, Value<RiskResult> result) {
     Row<OrderState> order =
         OrderRows.getState(context, StringKeys.copyKey(arguments, IdArguments.ID));
-    long instrument = order.getLong(OrderState.INSTRUMENT);
+    long quantity = OrderReplacements.getHeldQuantity(order) * order.getInt(OrderState.SIDE);
     OrderCheck check =
-        OrderRows.isOpen(order)
-            ? OrderLimits.checkBook(context, instrument, false)
-            : OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
-    if (check == null) {
-      check = OrderLimits.checkTotals(context, instrument, order.getInt(OrderState.SIDE));
-    }
+        quantity == 0
+            ? OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER)
+            : checkReservation(
+                context,
+                describeOrder(order, quantity, OrderRows.getLimitPrice(context, order)),
+                false);
     BookRows.finishLimitUpdate(context, check.status(), BookRows.getLimitRow(context), result);
   }
 
@@ -79,7 +71,7 @@ final class OrderProcessors {
           RiskStatus.UNKNOWN_ORDER, BookRows.getExposureRow(context), limit, result);
       return;
     }
-    if (order.getLong(OrderState.LEAVES) > 0
+    if (OrderReplacements.getHeldQuantity(order) > 0
         && order.getBoolean(OrderState.ACKNOWLEDGED)
         && !BookSources.findOwner(BookSources.listNames(context), orderId.toString()).isEmpty()) {
       BookRows.finishLimitUpdate(context, RiskStatus.ORDER_WORKING, limit, result);
@@ -117,31 +109,55 @@ final class OrderProcessors {
    *
    * @param token the {@link OrderState#reservationToken}; 0 unless the caller verifies the parents
    */
-  static OrderCheck addOrder(
-      ProcessorContext context,
-      CharSequence orderId,
-      long instrument,
-      long quantity,
-      long price,
-      long token) {
+  static OrderCheck addOrder(ProcessorContext context, OrderArguments request, long token) {
+    long quantity = request.quantity();
     OrderArguments.checkQuantity(quantity);
-    Row<OrderState> order = OrderRows.getState(context, orderId);
+    Row<OrderState> order = OrderRows.getState(context, request.orderId());
     if (order.exists()) {
       return OrderCheck.createRefusal(
           OrderRows.isOpen(order) ? RiskStatus.DUPLICATE : RiskStatus.ORDER_CLOSED);
     }
-    OrderCheck refusal = OrderLimits.checkBook(context, instrument, token != 0);
-    if (refusal == null) {
-      refusal = OrderLimits.checkTerms(context, instrument, quantity, price);
-    }
+    OrderCheck refusal = OrderLimits.checkOrder(context, request, token != 0);
     if (refusal != null) {
       return refusal;
     }
-    OrderRows.initializeState(context, order, instrument, quantity > 0, price);
+    OrderRows.initializeState(context, order, request.instrument(), quantity > 0, request.price());
+    OrderRows.setLimitPrice(order, request.price());
     order.setBoolean(OrderState.RESERVED, true);
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     order.setLong(OrderState.RESERVATION_TOKEN, token);
-    OrderRows.saveState(context, orderId, order);
-    return OrderLimits.checkTotals(context, instrument, Long.signum(quantity));
+    if (!request.legs().isEmpty()) {
+      order.setString(OrderState.LEGS, request.legs());
+      order.setLong(OrderState.DECLARED_QUANTITY, Math.absExact(quantity));
+    }
+    OrderRows.saveState(context, request.orderId(), order);
+    return OrderLimits.checkTotals(context, request);
+  }
+
+  /** Checks an order that is already reserved, as a new one would be. */
+  static OrderCheck checkReservation(
+      ProcessorContext context, OrderArguments order, boolean isVerified) {
+    OrderCheck refusal = OrderLimits.checkOrder(context, order, isVerified);
+    return refusal != null ? refusal : OrderLimits.checkTotals(context, order);
+  }
+
+  /** Returns a stored order, with its declared legs, at a signed quantity and a price. */
+  static OrderArguments describeOrder(Row<OrderState> order, long quantity, long price) {
+    return new OrderArguments(
+        order.getLong(OrderState.INSTRUMENT),
+        quantity,
+        price,
+        order.getStringKey(),
+        true,
+        OrderLeg.formatLegs(OrderLeg.scaleDeclaredLegs(order, Math.absExact(quantity))));
+  }
+
+  /** Returns whether the stored order has the instrument, the side and the legs of a request. */
+  static boolean matchesOrder(Row<OrderState> order, OrderArguments request) {
+    return order.getLong(OrderState.INSTRUMENT) == request.instrument()
+        && order.getInt(OrderState.SIDE) == Long.signum(request.quantity())
+        && OrderLeg.containsLegs(
+            OrderLeg.scaleDeclaredLegs(order, Math.absExact(request.quantity())),
+            request.listLegs());
   }
 }

@@ -13,15 +13,15 @@ import java.util.Set;
  * An order that was accepted from an allowance, and is stored afterwards without a check.
  *
  * @param chargedAmount what it took from the allowance
- * @param bookSequence the {@link BookLimit#sequence} that its check has read
- * @param ageMs the time from its check to its report
+ * @param bookSequence the book's update counter that its check has read
+ * @param timeMs the wall time of its check, on the clock of the book's owner
  */
 record OrderRecord(
     OrderArguments order,
     long chargedAmount,
     long bookSequence,
     DecisionRows.Observation seen,
-    long ageMs) {
+    long timeMs) {
   /** The encoded length without the id. */
   static final int FIXED_LENGTH = 10 * Long.BYTES + Integer.BYTES;
 
@@ -30,7 +30,7 @@ record OrderRecord(
    */
   static final int MAX_BATCH_SIZE = 24;
 
-  private static final int ORDER_ROWS_LENGTH = 760;
+  private static final int ORDER_ROWS_LENGTH = 800;
   private static final int INSTRUMENT_ROWS_LENGTH = 400;
   private static final int SHARED_LEVELS_LENGTH = 5 * PriceLevels.CHUNK_LENGTH;
 
@@ -74,7 +74,7 @@ record OrderRecord(
       buffer
           .putLong(record.seen.worstNetAmount())
           .putLong(record.seen.netLimit())
-          .putLong(record.ageMs);
+          .putLong(record.timeMs);
     }
     return buffer.array();
   }
@@ -106,10 +106,14 @@ record OrderRecord(
   void storeAcceptedOrder(ProcessorContext context, String holder, long holderId, long number) {
     OrderDecision decision =
         new OrderDecision(RiskStatus.APPLIED, RiskScope.ofBook(context.getRoutingKey()), "");
-    DecisionRows.addOrder(context, Decision.Kind.LOCAL_ORDER, holder, order, decision, seen, ageMs);
+    DecisionRows.addOrder(
+        context, Decision.Kind.LOCAL_ORDER, holder, order, decision, seen, timeMs);
     String orderId = order.orderId();
     Row<OrderState> state = OrderRows.getState(context, orderId);
-    if (state.getBoolean(OrderState.RESERVED) || !isCompatible(state)) {
+    boolean precedesCheck =
+        state.getInt(OrderState.SIDE) != 0
+            && state.getLong(OrderState.FIRST_SEQUENCE) <= bookSequence;
+    if (state.getBoolean(OrderState.RESERVED) || precedesCheck || !isCompatible(state)) {
       orderId += "#" + holderId + "/" + number;
       state = OrderRows.getState(context, orderId);
     }
@@ -163,6 +167,7 @@ record OrderRecord(
           order.instrument(),
           order.quantity() > 0,
           OrderLimits.selectPrice(order.price(), seen.markPrice()));
+      OrderRows.setLimitPrice(state, order.price());
       state.setLong(OrderState.LEAVES, Math.max(0, leavesQuantity));
     }
     state.setBoolean(OrderState.RESERVED, true);

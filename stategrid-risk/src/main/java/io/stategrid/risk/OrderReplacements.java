@@ -18,30 +18,32 @@ final class OrderReplacements {
   /** Writes the replacement and then checks the totals, so the caller must undo a refusal. */
   static OrderCheck addReplacement(ProcessorContext context, Request request) {
     Row<OrderState> order = OrderRows.getState(context, request.orderId());
-    long instrument = request.instrument();
-    int side = Long.signum(request.quantity());
     if (order.getLong(REPLACEMENT_TOKEN) != 0) {
       return OrderCheck.createRefusal(RiskStatus.REPLACEMENT_PENDING);
     }
     if (order.getLong(OrderState.LEAVES) == 0
-        || order.getLong(OrderState.INSTRUMENT) != instrument
-        || order.getInt(OrderState.SIDE) != side) {
+        || !OrderProcessors.matchesOrder(order, request.getOrder())) {
       return OrderCheck.createRefusal(RiskStatus.UNKNOWN_ORDER);
     }
-    OrderCheck refusal = OrderLimits.checkOrder(context, request, true);
+    OrderArguments terms =
+        OrderProcessors.describeOrder(order, request.quantity(), request.price());
+    OrderCheck refusal =
+        isReduction(context, order, request)
+            ? OrderLimits.checkBook(context, terms, true)
+            : OrderLimits.checkOrder(context, terms, true);
     if (refusal != null) {
       return refusal;
     }
     order.setLong(OrderState.RESERVATION_TOKEN, request.token());
     order.setLong(REPLACEMENT_TOKEN, request.replacementToken());
     order.setLong(REPLACEMENT_QUANTITY, Math.absExact(request.quantity()));
-    order.setLong(REPLACEMENT_PRICE, Math.absExact(request.price()));
+    order.setLong(REPLACEMENT_PRICE, request.price());
     order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
     boolean holdsMore =
         getHeldQuantity(order) > order.getLong(OrderState.LEAVES)
             || getHeldPrice(order) > order.getLong(OrderState.PRICE);
     OrderRows.saveState(context, request.orderId(), order);
-    OrderCheck check = OrderLimits.checkTotals(context, instrument, side);
+    OrderCheck check = OrderLimits.checkTotals(context, terms);
     if (holdsMore
         || (check.status() != RiskStatus.APPLIED
             && BookControls.getRow(context).getBoolean(BookControls.HAS_HALTS))) {
@@ -56,7 +58,20 @@ final class OrderReplacements {
         check.closing(),
         check.reducing(),
         BookControls.getRow(context).getBoolean(BookControls.NEEDS_VERIFICATION),
-        context.getLossEpoch());
+        context.getLossEpoch(),
+        0);
+  }
+
+  /**
+   * Returns whether the venue works the order at the requested price, with a larger quantity. The
+   * refusal of such a request would leave more at that price than its acceptance.
+   */
+  private static boolean isReduction(
+      ProcessorContext context, Row<OrderState> order, Request request) {
+    return order.getBoolean(OrderState.ACKNOWLEDGED)
+        && request.price() == OrderRows.getLimitPrice(context, order)
+        && Math.absExact(request.quantity()) - order.getLong(OrderState.CUMULATIVE)
+            < order.getLong(OrderState.LEAVES);
   }
 
   /** Returns whether the order has awaited the replacement with the refusal's token. */
@@ -93,6 +108,7 @@ final class OrderReplacements {
     boolean isConfirmation = token == OrderReport.computeDigest(report.clientOrderId());
     if (isConfirmation && report.orderPrice() == 0) {
       order.setLong(OrderState.PRICE, getHeldPrice(order));
+      OrderRows.setLimitPrice(order, order.getLong(REPLACEMENT_PRICE));
     }
     if (isConfirmation || report.leavesQuantity() == 0) {
       clearReplacement(order);
@@ -116,6 +132,7 @@ final class OrderReplacements {
   }
 
   static long getHeldPrice(Row<OrderState> order) {
-    return Math.max(order.getLong(OrderState.PRICE), order.getLong(REPLACEMENT_PRICE));
+    return Math.max(
+        order.getLong(OrderState.PRICE), Math.absExact(order.getLong(REPLACEMENT_PRICE)));
   }
 }

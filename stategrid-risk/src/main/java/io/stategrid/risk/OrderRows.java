@@ -56,6 +56,20 @@ final class OrderRows {
     order.setBoolean(COUNTED, true);
   }
 
+  static void setLimitPrice(Row<OrderState> order, long price) {
+    order.setLong(OrderState.LIMIT_PRICE, price);
+    order.setBoolean(OrderState.HAS_LIMIT_PRICE, true);
+  }
+
+  /** Returns the signed price. If that is unknown, the reserved one has the sign of the mark. */
+  static long getLimitPrice(ProcessorContext context, Row<OrderState> order) {
+    if (order.getBoolean(OrderState.HAS_LIMIT_PRICE)) {
+      return order.getLong(OrderState.LIMIT_PRICE);
+    }
+    Row<Position> position = context.getRow(Position.TABLE, order.getLong(INSTRUMENT));
+    return position.getLong(Position.MARK_PRICE) < 0 ? -order.getLong(PRICE) : order.getLong(PRICE);
+  }
+
   /**
    * Adds a change of the position, in {@code signedQuantity}, for which the venue gave no totals.
    * It first closes a difference to the reported quantity; the venue's totals follow the rest.
@@ -93,7 +107,13 @@ final class OrderRows {
             Math.addExact(
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
     boolean isUnreconciled = missingQuantity != 0 || order.getBoolean(OrderState.LEGS_OVERDUE);
-    boolean isOpen = reservedQuantity != 0 || isUnreconciled;
+    Row<LegReservations.Legs> legs = context.getRow(LegReservations.TABLE, orderId);
+    boolean isOpen = reservedQuantity != 0 || isUnreconciled || LegReservations.hasAmendments(legs);
+    if (order.getLong(OrderState.FIRST_SEQUENCE) == 0 && order.getInt(SIDE) != 0) {
+      order.setLong(
+          OrderState.FIRST_SEQUENCE,
+          BookRows.getSequence(BookRows.getExposureRow(context), limit) + 1);
+    }
     boolean isValued = BookUpgrade.isValuingOrders(context, limit);
     boolean isFirstOrder = order.getInt(SIDE) != 0 && !limit.getBoolean(BookLimit.HAS_ORDERS);
     if (isFirstOrder && limit.exists()) {
@@ -101,7 +121,7 @@ final class OrderRows {
     } else if (isFirstOrder) {
       BookValuation.recordActivity(context, true);
     }
-    if (!isOpen && !isOpen(order)) {
+    if (!isOpen && !isOpen(order) && !legs.exists()) {
       return isFirstOrder && limit.exists();
     }
     Row<OpenOrder> reservation = context.getRow(OpenOrder.TABLE, orderId);
@@ -111,6 +131,7 @@ final class OrderRows {
       BookRows.addUnreconciledCount(limit, (isUnreconciled ? 1 : 0) - (wasUnreconciled ? 1 : 0));
       replaceReservation(context, order, reservation, reservedQuantity * order.getInt(SIDE));
     }
+    LegReservations.saveLegs(context, legs, order, reservedQuantity, isValued);
     order.setBoolean(UNRECONCILED, isUnreconciled);
     order.setBoolean(OrderState.VALUED, isValued);
     if (isOpen) {
@@ -165,6 +186,14 @@ final class OrderRows {
     target.setLong(OrderState.UPDATE_TIME_MS, source.getLong(OrderState.UPDATE_TIME_MS));
     target.setLong(OrderState.REPORT_TIME_MS, source.getLong(OrderState.REPORT_TIME_MS));
     target.setLong(OrderState.RESERVATION_TOKEN, source.getLong(OrderState.RESERVATION_TOKEN));
+    target.setLong(OrderState.FIRST_SEQUENCE, source.getLong(OrderState.FIRST_SEQUENCE));
+    if (source.getBoolean(OrderState.HAS_LIMIT_PRICE)) {
+      setLimitPrice(target, source.getLong(OrderState.LIMIT_PRICE));
+    }
+    if (source.getLength(OrderState.LEGS) > 0) {
+      target.setString(OrderState.LEGS, source.getString(OrderState.LEGS));
+      target.setLong(OrderState.DECLARED_QUANTITY, source.getLong(OrderState.DECLARED_QUANTITY));
+    }
     if (source.getLength(OrderState.CLIENT_ORDER_ID) > 0) {
       target.setString(OrderState.CLIENT_ORDER_ID, source.getString(OrderState.CLIENT_ORDER_ID));
     }

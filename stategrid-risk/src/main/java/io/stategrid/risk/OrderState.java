@@ -29,7 +29,7 @@ import java.time.Duration;
  * @param missingLegCount the legs of a spread's summaries that are not booked; negative while legs
  *     are ahead of their summary
  * @param summaryQuantity the quantity of those summaries, which stays reserved
- * @param limitPrice unused
+ * @param limitPrice the signed price of the order's current terms, if {@code hasLimitPrice}
  * @param reservedLimitPrice unused
  * @param venueOrderId the {@linkplain OrderReport#computeDigest digest} of the venue's id, or 0
  * @param reportDay unused
@@ -50,7 +50,11 @@ import java.time.Duration;
  * @param replacementToken the digest of the id of a replacement that the venue has not answered, or
  *     0
  * @param replacementQuantity its total quantity, which includes the fills so far
- * @param replacementPrice its price, positive
+ * @param replacementPrice its price; release 0.4 stored the magnitude
+ * @param hasLimitPrice whether {@code limitPrice} is known
+ * @param legs the {@link OrderArguments#legs} of its reservation
+ * @param declaredQuantity the order's quantity to which those of {@code legs} refer
+ * @param firstSequence the book's update counter at the first write of the order, or 0
  */
 public record OrderState(
     long instrument,
@@ -86,7 +90,11 @@ public record OrderState(
     long reservationToken,
     long replacementToken,
     long replacementQuantity,
-    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long replacementPrice) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long replacementPrice,
+    boolean hasLimitPrice,
+    String legs,
+    long declaredQuantity,
+    long firstSequence) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -124,4 +132,9 @@ public record OrderState(
   static final LongField<OrderState> REPLACEMENT_QUANTITY =
       SCHEMA.getLongField("replacementQuantity");
   static final LongField<OrderState> REPLACEMENT_PRICE = SCHEMA.getLongField("replacementPrice");
+  static final LongField<OrderState> LIMIT_PRICE = SCHEMA.getLongField("limitPrice");
+  static final BooleanField<OrderState> HAS_LIMIT_PRICE = SCHEMA.getBooleanField("hasLimitPrice");
+  static final BytesField<OrderState> LEGS = SCHEMA.getBytesField("legs");
+  static final LongField<OrderState> DECLARED_QUANTITY = SCHEMA.getLongField("declaredQuantity");
+  static final LongField<OrderState> FIRST_SEQUENCE = SCHEMA.getLongField("firstSequence");
 }

@@ -83,27 +83,15 @@ final class ParentVerifier {
     for (Parent parent : hierarchy.listParents(book)) {
       if (parent.hasLimit() && check.direction() != 0) {
         WorstCases sum = Objects.requireNonNull(current.sums().get(parent.scope())).getSum(startNs);
-        OrderDecision refusal = compareSum(parent, sum, check);
-        if (refusal != null) {
-          return refusal;
+        HierarchyRows.Limits limits = parent.limits();
+        OrderCheck result =
+            OrderLimits.compareWorstCases(check, sum, limits.netLimit(), limits.grossLimit());
+        if (result.status() != RiskStatus.APPLIED) {
+          return OrderDecision.fromCheck(result, parent.scope());
         }
       }
     }
     return null;
-  }
-
-  private static @Nullable OrderDecision compareSum(
-      Parent parent, WorstCases sum, OrderCheck check) {
-    long netAmount = sum.getNetAmount(check.direction());
-    HierarchyRows.Limits limits = parent.limits();
-    if (netAmount > limits.netLimit()) {
-      return OrderDecision.fromValues(
-          RiskStatus.LIMIT_EXCEEDED, parent.scope(), netAmount, limits.netLimit());
-    }
-    return sum.grossAmount() > limits.grossLimit() && !check.closing()
-        ? OrderDecision.fromValues(
-            RiskStatus.GROSS_LIMIT_EXCEEDED, parent.scope(), sum.grossAmount(), limits.grossLimit())
-        : null;
   }
 
   private void waitUntil(long timeNs) {

@@ -42,19 +42,18 @@ final class PeriodicSum {
     }
 
     private void addBook(WorstCases cases) {
-      longAmount = Math.addExact(longAmount, cases.longAmount());
-      shortAmount = Math.addExact(shortAmount, cases.shortAmount());
-      grossAmount = Math.addExact(grossAmount, cases.grossAmount());
+      longAmount = WorstCases.addSaturating(longAmount, cases.longAmount());
+      shortAmount = WorstCases.addSaturating(shortAmount, cases.shortAmount());
+      grossAmount = WorstCases.addSaturating(grossAmount, cases.grossAmount());
     }
 
     /** Returns whether it has crossed a limit. */
     private boolean completeSum() {
       boolean wasPastLimit = headroom < 0;
-      // Books that are read at different times can make both net amounts negative.
-      long netAmount = Math.max(0, Math.max(longAmount, shortAmount));
+      HierarchyRows.Limits limits = parent.limits();
       headroom =
-          Math.min(
-              parent.limits().netLimit() - netAmount, parent.limits().grossLimit() - grossAmount);
+          WorstCases.computeHeadroom(
+              longAmount, shortAmount, grossAmount, limits.netLimit(), limits.grossLimit());
       return wasPastLimit != (headroom < 0);
     }
   }
@@ -139,7 +138,8 @@ final class PeriodicSum {
       totalsByScope.values().forEach(Total::clearAmounts);
       unreadBooks.set(0, books.length);
     }
-    isRunning = false; // After an overflow, the totals are incomplete, so the next sum starts anew.
+    isRunning =
+        false; // After an exception, the totals are incomplete, so the next sum starts anew.
     addBooks(batch);
     isRunning = !unreadBooks.isEmpty();
     if (isRunning) {

@@ -129,7 +129,7 @@ final class ReportProcessor {
       Row<OrderState> order = OrderRows.getState(context, entry.orderId());
       if (entry.isExecution()) {
         StatementOrders.addExecution(order, entry, booking.quantity());
-        SpreadLegs.addReport(context, order, entry);
+        SpreadLegs.addReport(context, order, entry, booking.quantity());
       } else {
         StatementOrders.applyListedOrder(context, source, order, entry);
       }

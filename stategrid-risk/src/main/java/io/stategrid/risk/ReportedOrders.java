@@ -28,7 +28,7 @@ final class ReportedOrders {
       OrderReport report,
       long quantityChange) {
     if (report.leg()) {
-      SpreadLegs.addReport(context, order, report);
+      SpreadLegs.addReport(context, order, report, quantityChange);
       // A closed order lacks no leg, so this trade belongs to an unreported order with its ids.
       boolean isUnexpected = report.type() == ReportType.TRADE && !OrderRows.isOpen(order);
       // No report says which other legs the venue amends with this one, or by how much.
@@ -53,7 +53,7 @@ final class ReportedOrders {
       order.setBoolean(COUNTED, false);
       return false;
     }
-    SpreadLegs.addReport(context, order, report);
+    SpreadLegs.addReport(context, order, report, quantityChange);
     if (!report.hasTotals()) {
       StatementOrders.addExecution(order, report, quantityChange);
       return false;
@@ -117,6 +117,9 @@ final class ReportedOrders {
     order.setLong(
         OrderState.PRICE,
         Math.max(order.getLong(OrderState.PRICE), Math.absExact(report.orderPrice())));
+    if (report.orderPrice() != 0) {
+      OrderRows.setLimitPrice(order, report.orderPrice());
+    }
     if (report.venueOrderId() != 0) {
       order.setLong(VENUE_ORDER_ID, report.venueOrderId());
       order.setBoolean(ACKNOWLEDGED, true);

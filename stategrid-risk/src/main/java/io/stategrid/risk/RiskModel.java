@@ -308,6 +308,7 @@ public final class RiskModel {
             PriceLevels.TABLE,
             BookValuation.TABLE,
             SpreadLegs.TABLE,
+            LegReservations.TABLE,
             BookSource.TABLE,
             ImportCutoff.TABLE,
             LogCoverage.TABLE,

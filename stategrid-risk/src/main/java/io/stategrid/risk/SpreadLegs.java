@@ -50,9 +50,16 @@ final class SpreadLegs {
 
   private SpreadLegs() {}
 
-  static void addReport(ProcessorContext context, Row<OrderState> order, OrderReport report) {
+  /**
+   * @param quantityChange the signed quantity that the report has booked
+   */
+  static void addReport(
+      ProcessorContext context, Row<OrderState> order, OrderReport report, long quantityChange) {
     if (!(report.leg() || report.isSummary()) || order.getInt(OrderState.SIDE) == 0) {
       return;
+    }
+    if (report.leg()) {
+      LegReservations.addBooking(context, report, quantityChange);
     }
     Row<Spread> row = context.getRow(TABLE, report.orderId());
     row.setInt(LEG_COUNT, Math.max(row.getInt(LEG_COUNT), report.legCount()));
@@ -97,6 +104,7 @@ final class SpreadLegs {
     order.setInt(MISSING_LEG_COUNT, 0);
     order.setBoolean(OrderState.LEGS_OVERDUE, false);
     order.setLong(OrderState.SUMMARY_QUANTITY, 0);
+    LegReservations.clearAmendments(context, orderId);
     Row<Spread> row = context.getRow(TABLE, orderId);
     if (row.exists()) {
       row.delete();

@@ -36,7 +36,7 @@ final class StatementOrders {
       OrderReplacements.clearReplacement(order);
     }
     SpreadLegs.releaseSummaries(context, entry.orderId(), order);
-    SpreadLegs.addReport(context, order, entry);
+    SpreadLegs.addReport(context, order, entry, 0);
     acceptDifference(order);
   }
 

@@ -33,6 +33,11 @@ interface Timer {
 
   long getTimeNs();
 
+  /** Returns the time since the Unix epoch. */
+  default long getWallTimeMs() {
+    return System.currentTimeMillis();
+  }
+
   /** May return early. */
   void parkThread(long durationNs);
 

@@ -41,6 +41,24 @@ public final class Valuation {
     return computeAmount(context, instrument, quantity, price, true);
   }
 
+  /** Returns the approximate magnitude of the value of an encoded quantity of 1. */
+  static double computeUnitValue(Row<PositionTerms> terms, long instrument, long price) {
+    double value = Math.abs((double) price);
+    int digitCount =
+        Firm.getPriceDecimalPlaces(instrument)
+            + Firm.getQuantityDecimalPlaces(instrument)
+            - RiskModel.DECIMAL_PLACES;
+    if (Firm.hasTerms(instrument)) {
+      value *= (double) terms.getLong(PositionTerms.FACTOR);
+      digitCount += terms.getInt(PositionTerms.FACTOR_DECIMAL_PLACES);
+    }
+    for (int stepDigitCount; digitCount > 0; digitCount -= stepDigitCount) {
+      stepDigitCount = Math.min(digitCount, POWERS_OF_TEN.length - 1);
+      value /= POWERS_OF_TEN[stepDigitCount];
+    }
+    return value * POWERS_OF_TEN[-digitCount];
+  }
+
   /** Returns whether the book can value {@code instrument}. */
   static boolean knowsTerms(ProcessorContext context, long instrument) {
     return !Firm.hasTerms(instrument) || context.getRow(PositionTerms.TABLE, instrument).exists();

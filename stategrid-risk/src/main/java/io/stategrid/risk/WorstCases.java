@@ -5,7 +5,7 @@ import io.stategrid.Row;
 /**
  * The greatest exposures that fills of the open orders can produce at the stored marks. Each is a
  * fixed-point amount that includes {@link BookLimit#used} and the {@linkplain Allowance
- * allowances}.
+ * allowances}. An amount beyond the range of a long is {@link Long#MAX_VALUE}.
  *
  * @param longAmount the exposure plus the open buys
  * @param shortAmount the open sells minus the exposure
@@ -14,12 +14,20 @@ import io.stategrid.Row;
 public record WorstCases(long longAmount, long shortAmount, long grossAmount) {
   static final WorstCases ZERO = new WorstCases(0, 0, 0);
 
+  static WorstCases computeWorstCases(
+      Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
+    return new WorstCases(
+        computeNetAmount(exposure, limit, controls, 1),
+        computeNetAmount(exposure, limit, controls, -1),
+        computeGrossAmount(exposure, limit, controls));
+  }
+
   /** Returns the long ({@code direction} 1) or the short (-1) worst case. */
   static long computeNetAmount(
       Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls, int direction) {
-    return Math.addExact(
+    return addSaturating(
         computeSidelessAmount(limit, controls),
-        Math.addExact(
+        addSaturating(
             Math.multiplyExact(exposure.getLong(BookExposure.EXPOSURE), direction),
             limit.getLong(OpenAmounts.getOpenAmountField(direction))));
   }
@@ -31,36 +39,60 @@ public record WorstCases(long longAmount, long shortAmount, long grossAmount) {
 
   static long computeGrossAmount(
       Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
-    return Math.addExact(
+    return addSaturating(
         computeSidelessAmount(limit, controls), exposure.getLong(BookExposure.WORST_GROSS));
   }
 
   /** Returns what a book could add to all three worst cases; negative past a limit. */
   static long computeHeadroom(
       Row<BookExposure> exposure, Row<BookLimit> limit, Row<BookControls> controls) {
-    long netAmount =
-        Math.max(
-            computeNetAmount(exposure, limit, controls, 1),
-            computeNetAmount(exposure, limit, controls, -1));
-    return Math.min(
-        limit.getLong(BookLimit.LIMIT) - netAmount,
-        BookControls.getLimit(controls, BookControls.GROSS_LIMIT)
-            - computeGrossAmount(exposure, limit, controls));
+    return computeHeadroom(
+        computeNetAmount(exposure, limit, controls, 1),
+        computeNetAmount(exposure, limit, controls, -1),
+        computeGrossAmount(exposure, limit, controls),
+        getNetLimit(limit),
+        BookControls.getLimit(controls, BookControls.GROSS_LIMIT));
+  }
+
+  /** Works as the other form, for any scope. */
+  static long computeHeadroom(
+      long longAmount, long shortAmount, long grossAmount, long netLimit, long grossLimit) {
+    // Books that are read at different times can make both net amounts negative.
+    long netAmount = Math.max(0, Math.max(longAmount, shortAmount));
+    return Math.min(netLimit - netAmount, grossLimit - grossAmount);
+  }
+
+  /** A book without a net limit still refuses an order whose fills would overflow its exposure. */
+  static long getNetLimit(Row<BookLimit> limit) {
+    return Math.min(limit.getLong(BookLimit.LIMIT), Long.MAX_VALUE - 1);
+  }
+
+  /** Returns the sum, or the nearest long. No negative amount lowers {@link Long#MAX_VALUE}. */
+  static long addSaturating(long first, long second) {
+    long sum = first + second;
+    if (((first ^ sum) & (second ^ sum)) < 0) {
+      return first < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return Math.max(first, second) == Long.MAX_VALUE ? Long.MAX_VALUE : sum;
   }
 
   private static long computeSidelessAmount(Row<BookLimit> limit, Row<BookControls> controls) {
-    return Math.addExact(
+    return addSaturating(
         LimitProcessors.getUsedAmount(limit), controls.getLong(BookControls.ALLOWANCE_AMOUNT));
   }
 
+  /** Returns the worst case on the side of an {@link OrderCheck#direction}. */
   long getNetAmount(int direction) {
+    if (direction == OrderCheck.BOTH_DIRECTIONS) {
+      return Math.max(longAmount, shortAmount);
+    }
     return direction > 0 ? longAmount : shortAmount;
   }
 
   WorstCases addAmounts(WorstCases other) {
     return new WorstCases(
-        Math.addExact(longAmount, other.longAmount),
-        Math.addExact(shortAmount, other.shortAmount),
-        Math.addExact(grossAmount, other.grossAmount));
+        addSaturating(longAmount, other.longAmount),
+        addSaturating(shortAmount, other.shortAmount),
+        addSaturating(grossAmount, other.grossAmount));
   }
 }

@@ -29,7 +29,7 @@ class AllowanceProcessorsTest extends BookFixture {
         BookControlProcessor.CHANGE_BOOK,
         new BookControlProcessor.Arguments(BookControlProcessor.Verification.REQUIRED));
     lossOfAllowance = book.createBackup();
-    firstReport = balance.createReport(100, 0);
+    firstReport = balance.createReport(100);
     sendReport(firstReport);
     balance.settleRefill(true);
   }
@@ -38,9 +38,9 @@ class AllowanceProcessorsTest extends BookFixture {
   void repeatedAndLateReportsChangeNothing() {
     acceptOrder("a", 30);
     balance.returnExcess(50);
-    Report late = balance.createReport(0, 0);
+    Report late = balance.createReport(0);
     acceptOrder("b", -10);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     for (Report report : List.of(late, firstReport, late)) {
       book.update(AllowanceProcessors.REPORT, report);
       assertAmounts(40, 30, 10);
@@ -52,17 +52,17 @@ class AllowanceProcessorsTest extends BookFixture {
   void grantsOnlyHeadroomAndNothingDuringHalt() {
     applyTrade("1", "", -850, 1);
     updateBook(RiskModel.SET_HALTED, new HaltArguments(true));
-    assertEquals(100, sendReport(balance.createReport(80, 0)).grantedTotal());
+    assertEquals(100, sendReport(balance.createReport(80)).grantedTotal());
     updateBook(RiskModel.SET_HALTED, new HaltArguments(false));
-    assertEquals(150, sendReport(balance.createReport(80, 0)).grantedTotal());
+    assertEquals(150, sendReport(balance.createReport(80)).grantedTotal());
   }
 
   @Test
   void finalReportFreesRestAndRejectsLateGrant() {
     acceptOrder("a", 30);
-    Report lateGrant = balance.createReport(50, 0);
+    Report lateGrant = balance.createReport(50);
     balance.stopOrders();
-    assertEquals(State.ENDED, sendReport(balance.createReport(0, 0)).state());
+    assertEquals(State.ENDED, sendReport(balance.createReport(0)).state());
     assertEquals(State.ENDED, book.update(AllowanceProcessors.REPORT, lateGrant).state());
     assertAmounts(0, 30, 0);
   }
@@ -73,8 +73,8 @@ class AllowanceProcessorsTest extends BookFixture {
       acceptOrder("%200d".formatted(index), 1);
     }
     balance.stopOrders();
-    assertEquals(State.ACTIVE, sendReport(balance.createReport(0, 0)).state());
-    assertEquals(State.ENDED, sendReport(balance.createReport(0, 0)).state());
+    assertEquals(State.ACTIVE, sendReport(balance.createReport(0)).state());
+    assertEquals(State.ENDED, sendReport(balance.createReport(0)).state());
     assertAmounts(0, 50, 0);
   }
 
@@ -91,7 +91,7 @@ class AllowanceProcessorsTest extends BookFixture {
     closeOrder("partialAndClosed");
     closeOrder("closedFirst");
     applyTrade("4", "closedFirst", 1, 1);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     assertAmounts(50, 6, 0);
   }
 
@@ -102,7 +102,7 @@ class AllowanceProcessorsTest extends BookFixture {
     acceptOrder(SOURCE + "/b", 20);
     applyReport(createTrade("a", "1", 4), 4, 6);
     applyReport(createStatus("b", 0, 0));
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     assertAmounts(70, 6, 0);
   }
 
@@ -113,7 +113,7 @@ class AllowanceProcessorsTest extends BookFixture {
     closeOrder("retriedAndClosed");
     acceptOrder("retriedAndClosed", 20);
     closeOrder("retriedAndClosed");
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     assertAmounts(70, 10, 0);
     closeOrder("retried");
     assertAmounts(70, 0, 0);
@@ -123,7 +123,7 @@ class AllowanceProcessorsTest extends BookFixture {
   void duplicateIdStaysReserved() {
     acceptOrder("a", 10);
     acceptOrder("a", 20);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     closeOrder("a");
     assertAmounts(70, 20, 0);
   }
@@ -131,7 +131,7 @@ class AllowanceProcessorsTest extends BookFixture {
   @Test
   void revocationFreesNothingUntilRelease() {
     acceptOrder("recorded", 10);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     acceptOrder("unrecorded", 20);
     applyTrade("1", "unrecorded", 5, 1);
     List<OrderArguments> workingOrders =
@@ -144,7 +144,7 @@ class AllowanceProcessorsTest extends BookFixture {
     assertTrue(controls.revokeAllowance(BOOK, HOLDER_ID));
     assertAmounts(90, 10, 0);
     assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID, workingOrders));
-    assertEquals(State.ENDED, sendReport(balance.createReport(50, 0)).state());
+    assertEquals(State.ENDED, sendReport(balance.createReport(50)).state());
     assertAmounts(0, 25, 0);
   }
 
@@ -165,18 +165,18 @@ class AllowanceProcessorsTest extends BookFixture {
   void replyIsValidOnlyWithinLeaseOfSources() {
     reconcileBook();
     book.advanceTime(Reconciler.LEASE_DURATION.minusSeconds(1));
-    assertEquals(1000, sendReport(balance.createReport(0, 0)).validityMs());
+    assertEquals(1000, sendReport(balance.createReport(0)).validityMs());
     book.advanceTime(Duration.ofSeconds(2));
-    assertEquals(0, sendReport(balance.createReport(0, 0)).validityMs());
+    assertEquals(0, sendReport(balance.createReport(0)).validityMs());
   }
 
   @Test
   void lossOfHoldersUpdatesLeavesAllowanceToOperator() {
     acceptOrder("a", 10);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     lossOfAllowance.run();
     balance.stopOrders();
-    assertEquals(State.LOST, sendReport(balance.createReport(0, 0)).state());
+    assertEquals(State.LOST, sendReport(balance.createReport(0)).state());
     assertEquals(State.LOST, book.getRecord(Allowance.TABLE, HOLDER_ID).state());
   }
 
@@ -184,7 +184,7 @@ class AllowanceProcessorsTest extends BookFixture {
   void otherLossRevokesAllowance() {
     book.createBackup().run();
     confirmLoss();
-    Reply reply = sendReport(balance.createReport(50, 0));
+    Reply reply = sendReport(balance.createReport(50));
     assertEquals(List.of(State.REVOKED, 100L), List.of(reply.state(), reply.grantedTotal()));
     assertFalse(balance.tryCharge(INSTRUMENT, 1, 1, "a", 1, 0));
   }
@@ -205,7 +205,7 @@ class AllowanceProcessorsTest extends BookFixture {
     applyMark(4, 2);
     assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", 51, 4).status());
     balance.observePositionLimits(1);
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     assertEquals(RiskStatus.POSITION_LIMIT_EXCEEDED, reserveCheckedOrder("b", 51, 1).status());
     assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", 50, 1).status());
   }
@@ -220,9 +220,34 @@ class AllowanceProcessorsTest extends BookFixture {
             HaltProcessor.Action.HALT_TO_REDUCE_ONLY, RiskScope.Kind.BOOK, BOOK, "test", ""));
     applyMark(2, 2);
     assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", -51, 2).status());
-    sendReport(balance.createReport(0, 0));
+    sendReport(balance.createReport(0));
     assertEquals(RiskStatus.REDUCE_ONLY, reserveCheckedOrder("b", -51, 2).status());
     assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", -50, 2).status());
+  }
+
+  @Test
+  void closingOrderPassesGrossLimitOnlyWithoutUnrecordedOrders() {
+    applyTrade("x", "", 40, 1);
+    acceptOrder("a", -80);
+    new RiskControls(book.createGrid(() -> {}))
+        .changeLimits(RiskScope.ofBook(BOOK), new LimitChange().setGrossLimit(50));
+    assertEquals(RiskStatus.ALLOWANCE_UNCONFIRMED, reserveCheckedOrder("b", -40, 1).status());
+    balance.stopOrders();
+    sendReport(balance.createReport(0));
+    assertEquals(RiskStatus.GROSS_LIMIT_EXCEEDED, reserveCheckedOrder("b", -40, 1).status());
+  }
+
+  @Test
+  void recordWithIdOfEarlierUngrantedOrderIsReservedInFull() {
+    reconcileBook();
+    applyReport(createStatus("working", 0, 5));
+    applyReport(createStatus("ended", 0, 0));
+    applyTrade("1", "filled", 10, 1);
+    for (String orderId : List.of(SOURCE + "/working", SOURCE + "/ended", "filled")) {
+      acceptOrder(orderId, 20);
+    }
+    sendReport(balance.createReport(0));
+    assertAmounts(40, 65, 0);
   }
 
   private OrderCheck reserveCheckedOrder(String orderId, long quantity, long price) {
@@ -233,8 +258,12 @@ class AllowanceProcessorsTest extends BookFixture {
 
   private void acceptOrder(String orderId, long quantity) {
     assertTrue(
-        balance.tryCharge(
-            INSTRUMENT, quantity, 1, orderId, Math.abs(quantity), getLimit().sequence()));
+        balance.tryCharge(INSTRUMENT, quantity, 1, orderId, Math.abs(quantity), getSequence()));
+  }
+
+  private long getSequence() {
+    return Math.max(
+        getLimit().sequence(), book.getRecord(BookExposure.TABLE, BookExposure.KEY).sequence());
   }
 
   private Reply sendReport(Report report) {

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -217,6 +218,68 @@ class BookControlsTest extends BookFixture {
       }
       assertEquals(computeWorstGross(orderIds), getWorstGross(), "step=" + step);
     }
+  }
+
+  @Test
+  void checkOrderAppliesLargestOrderAndCollar() {
+    applyMark(100, 2);
+    controls.changeLimits(SCOPE, new LimitChange().setPriceCollar(500));
+    assertEquals(APPLIED, reserveOrder("a", 5, 96));
+    assertEquals(APPLIED, checkOrder("a"));
+    controls.changeLimits(SCOPE, new LimitChange().setMaxOrderAmount(499));
+    assertEquals(RiskStatus.ORDER_TOO_LARGE, checkOrder("a"));
+    applyMark(92, 3);
+    assertEquals(APPLIED, checkOrder("a"));
+    controls.changeLimits(SCOPE, new LimitChange().setMaxOrderAmount(1000));
+    applyMark(102, 4);
+    assertEquals(RiskStatus.PRICE_OUTSIDE_COLLAR, checkOrder("a"));
+  }
+
+  @Test
+  void closeKeepsReplacementOfFilledOrder() {
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 400, 1);
+    applyReport(createStatus("a", 0, 400));
+    assertEquals(APPLIED, replaceOrder(900, 1));
+    applyReport(createTrade("a", "1", 400), 400, 0);
+    assertEquals(RiskStatus.ORDER_WORKING, closeOrder(SOURCE + "/a"));
+    assertOpenAmounts(500, 0);
+  }
+
+  @Test
+  void onlyReductionAtSamePricePassesLargestOrderAndCollar() {
+    reconcileBook();
+    applyMark(10, 2);
+    reserveOrder(SOURCE + "/a", 90, 9);
+    applyReport(createStatus("a", 0, 90).toBuilder().setOrderPrice(9).build());
+    controls.changeLimits(SCOPE, new LimitChange().setPriceCollar(500).setMaxOrderAmount(100));
+    assertEquals(RiskStatus.PRICE_OUTSIDE_COLLAR, replaceOrder(50, 8));
+    assertEquals(RiskStatus.PRICE_OUTSIDE_COLLAR, replaceOrder(91, 9));
+    assertEquals(RiskStatus.ORDER_TOO_LARGE, replaceOrder(50, 10));
+    assertEquals(APPLIED, replaceOrder(50, 9));
+  }
+
+  @Test
+  void positionLimitRefusalHasQuantitiesOfInstrument() {
+    Instrument share = new Instrument("XYZ", "", BigDecimal.ONE);
+    share = share.withId(Firm.computeInstrumentId(share, 0));
+    updateBook(RiskModel.MARK, new MarkArguments(share.id(), 1, 1, true));
+    controls.changeLimits(SCOPE, new LimitChange().setPositionLimit(share, new BigDecimal(40)));
+    OrderArguments order =
+        new OrderArguments(share, new BigDecimal("50.5"), new BigDecimal("0.0001"), "a");
+    OrderCheck check = book.update(CheckedOrders.RESERVE, new CheckedOrders.Request(order, 1, ""));
+    assertEquals(
+        "worstQuantity=50.5 exceeds maxQuantity=40",
+        OrderDecision.fromCheck(check, SCOPE).detail());
+  }
+
+  private RiskStatus checkOrder(String orderId) {
+    return updateBook(RiskModel.CHECK_ORDER, new IdArguments(orderId));
+  }
+
+  private RiskStatus replaceOrder(long quantity, long price) {
+    OrderArguments order = new OrderArguments(INSTRUMENT, quantity, price, SOURCE + "/a");
+    return book.update(CheckedOrders.REPLACE, new CheckedOrders.Request(order, 1, "", 2)).status();
   }
 
   private long computeWorstGross(List<String> orderIds) {

@@ -167,7 +167,7 @@ class ReportProcessorTest extends BookFixture {
     applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 100).build(), 100, 0);
     applyReport(createLeg("a", true));
     assertEquals(UNRECONCILED, reserveOrder("b", -1100, 1));
-    assertOpenAmounts(100, 0);
+    assertOpenAmounts(100, 100);
     applyReport(createLeg("a", false));
     assertBook(0, 0);
   }

@@ -60,6 +60,11 @@ final class SimulatedCaller {
       }
 
       @Override
+      public long getWallTimeMs() {
+        return getTimeNs() / 1_000_000;
+      }
+
+      @Override
       public void parkThread(long durationNs) {
         CURRENT.get().wakeUpTimeNs = getTimeNs() + durationNs;
         CURRENT.get().awaitCall(() -> CompletableFuture.completedFuture(null));

@@ -70,7 +70,7 @@ class TryReserveTest extends FirmFixture {
     grid.update(
             AllowanceProcessors.REPORT,
             2,
-            new AllowanceBalance(1, "silent").createReport(40 * UNIT, 0))
+            new AllowanceBalance(1, "silent").createReport(40 * UNIT))
         .getValueOrThrow();
     controls.haltScope(DESK, "test", true);
     assertEquals(RiskStatus.REDUCE_ONLY, reserveOrder(2, -101).status());

@@ -1,0 +1,160 @@
+package io.stategrid.risk;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+import io.stategrid.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reserves quantities in the instruments of a spread's legs, as open orders at the mark. So they
+ * count in every limit of the book, its desk and the firm.
+ *
+ * <p>A declared leg is reserved until it is booked. A booked leg that no such reservation covers is
+ * reserved on the opposite side while another leg is missing, so that it frees no headroom.
+ */
+final class LegReservations {
+  /**
+   * The legs of one open order, whose id is the row key. Each component is a list of {@link
+   * OrderLeg}s.
+   *
+   * @param reserved what the book's price levels contain
+   * @param traded what has been booked since no leg was last missing
+   * @param amended the busts and corrections that no statement has settled
+   */
+  record Legs(String reserved, String traded, String amended) {}
+
+  static final Table<Legs> TABLE = Table.ofReplicasOnly("risk.leg_reservations", Legs.class);
+
+  /** The lowest price, so that a leg counts at its mark. */
+  private static final long LEG_PRICE = 1;
+
+  private LegReservations() {}
+
+  /** Records the signed {@code quantity} that a leg's report has booked. */
+  static void addBooking(ProcessorContext context, OrderReport report, long quantity) {
+    if (quantity == 0) {
+      return;
+    }
+    Row<Legs> row = context.getRow(TABLE, report.orderId());
+    Legs legs = row.get();
+    OrderLeg leg = new OrderLeg(report.instrument(), quantity);
+    row.set(
+        report.isAmendment()
+            ? new Legs(legs.reserved(), legs.traded(), addLeg(legs.amended(), leg))
+            : new Legs(legs.reserved(), addLeg(legs.traded(), leg), legs.amended()));
+  }
+
+  /** Returns whether the order must stay open for a statement. */
+  static boolean hasAmendments(Row<Legs> row) {
+    return row.exists() && !row.get().amended().isEmpty();
+  }
+
+  static void clearAmendments(ProcessorContext context, CharSequence orderId) {
+    Row<Legs> row = context.getRow(TABLE, orderId);
+    if (hasAmendments(row)) {
+      row.set(new Legs(row.get().reserved(), row.get().traded(), ""));
+    }
+  }
+
+  /**
+   * Follows the reservation of {@code reservedQuantity} in the order's own instrument. Halts the
+   * book if a complete trade's undeclared legs have taken it past a limit.
+   *
+   * @param isValued whether the book's open amounts include its orders
+   */
+  static void saveLegs(
+      ProcessorContext context,
+      Row<Legs> row,
+      Row<OrderState> order,
+      long reservedQuantity,
+      boolean isValued) {
+    if (!row.exists() && order.getLength(OrderState.LEGS) == 0) {
+      return;
+    }
+    Legs stored = row.get();
+    boolean isComplete = !order.getBoolean(OrderState.LEGS_OVERDUE);
+    String traded = isComplete ? "" : stored.traded();
+    List<OrderLeg> oldLegs = OrderLeg.parseLegs(stored.reserved());
+    List<OrderLeg> newLegs = new ArrayList<>();
+    if (isValued) {
+      newLegs.addAll(OrderLeg.scaleDeclaredLegs(order, reservedQuantity));
+      OrderLeg.parseLegs(traded).forEach(leg -> subtractLeg(newLegs, leg));
+      OrderLeg.parseLegs(stored.amended())
+          .forEach(leg -> newLegs.add(new OrderLeg(leg.instrument(), -leg.quantity())));
+      newLegs.removeIf(leg -> leg.quantity() == 0);
+    }
+    replaceReservations(context, oldLegs, newLegs);
+    Legs legs = new Legs(OrderLeg.formatLegs(newLegs), traded, stored.amended());
+    if (legs.equals(new Legs("", "", ""))) {
+      if (row.exists()) {
+        row.delete();
+      }
+    } else if (!legs.equals(stored)) {
+      row.set(legs);
+    }
+    List<OrderLeg> tradedLegs = OrderLeg.parseLegs(stored.traded());
+    if (isValued
+        && isComplete
+        && hasUndeclaredLeg(order, tradedLegs)
+        && OrderLimits.isTakenPastLimit(
+            context, tradedLegs, computeOwnAmount(context, order, reservedQuantity))) {
+      BookRows.haltBook(context);
+    }
+  }
+
+  private static boolean hasUndeclaredLeg(Row<OrderState> order, List<OrderLeg> tradedLegs) {
+    long totalQuantity =
+        Math.addExact(
+            order.getLong(OrderState.CUMULATIVE), OrderReplacements.getHeldQuantity(order));
+    return !OrderLeg.containsLegs(OrderLeg.scaleDeclaredLegs(order, totalQuantity), tradedLegs);
+  }
+
+  private static long computeOwnAmount(
+      ProcessorContext context, Row<OrderState> order, long reservedQuantity) {
+    return Valuation.computeOrderValue(
+        context,
+        order.getLong(OrderState.INSTRUMENT),
+        reservedQuantity,
+        OrderReplacements.getHeldPrice(order));
+  }
+
+  private static void replaceReservations(
+      ProcessorContext context, List<OrderLeg> oldLegs, List<OrderLeg> newLegs) {
+    List<OrderLeg> removedLegs = new ArrayList<>(oldLegs);
+    List<OrderLeg> addedLegs = new ArrayList<>();
+    for (OrderLeg leg : newLegs) {
+      if (!removedLegs.remove(leg)) {
+        addedLegs.add(leg);
+      }
+    }
+    removedLegs.forEach(
+        leg -> OpenAmounts.removeReservation(context, leg.instrument(), leg.quantity(), LEG_PRICE));
+    addedLegs.forEach(
+        leg -> OpenAmounts.addReservation(context, leg.instrument(), leg.quantity(), LEG_PRICE));
+    removedLegs.forEach(leg -> OpenAmounts.deleteEmptyTotals(context, leg.instrument()));
+  }
+
+  /** The result is on the opposite side if {@code legs} has less than {@code booked}. */
+  private static void subtractLeg(List<OrderLeg> legs, OrderLeg booked) {
+    long declaredQuantity = removeQuantity(legs, booked);
+    legs.add(new OrderLeg(booked.instrument(), declaredQuantity - booked.quantity()));
+  }
+
+  private static String addLeg(String text, OrderLeg added) {
+    List<OrderLeg> legs = new ArrayList<>(OrderLeg.parseLegs(text));
+    long quantity = Math.addExact(removeQuantity(legs, added), added.quantity());
+    legs.add(new OrderLeg(added.instrument(), quantity));
+    return OrderLeg.formatLegs(legs);
+  }
+
+  /** Removes the leg with the instrument and side of {@code key}, and returns its quantity or 0. */
+  private static long removeQuantity(List<OrderLeg> legs, OrderLeg key) {
+    for (int index = 0; index < legs.size(); index++) {
+      if (legs.get(index).hasSameSide(key)) {
+        return legs.remove(index).quantity();
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,253 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.GROSS_LIMIT_EXCEEDED;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static io.stategrid.risk.RiskStatus.LIMIT_EXCEEDED;
+import static io.stategrid.risk.RiskStatus.POSITION_LIMIT_EXCEEDED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A spread at a price of 1, which buys one leg at a mark of 11 and sells another at 10. */
+class SpreadOrderTest extends BookFixture {
+  private static final long BUY_LEG = 21;
+  private static final long SELL_LEG = 22;
+  private static final String ORDER_ID = SOURCE + "/a";
+
+  private final RiskControls controls = new RiskControls(book.createGrid(() -> {}));
+
+  @BeforeEach
+  void publishMarks() {
+    applyMark(1, 1);
+    publishMark(BUY_LEG, 11);
+    publishMark(SELL_LEG, 10);
+    reconcileBook();
+  }
+
+  @Test
+  void declaredLegsAreCheckedAsOutrightOrders() {
+    assertEquals(LIMIT_EXCEEDED, reserveSpread(84));
+    assertEquals(LIMIT_EXCEEDED, reserveSpread(-84));
+    changeLimits(new LimitChange().setGrossLimit(879));
+    assertEquals(GROSS_LIMIT_EXCEEDED, reserveSpread(40));
+    changeLimits(new LimitChange().setGrossLimit(880).setPositionLimit(SELL_LEG, 39));
+    assertEquals(POSITION_LIMIT_EXCEEDED, reserveSpread(40));
+    changeLimits(new LimitChange().setPositionLimit(SELL_LEG, 40).setMaxOrderAmount(439));
+    assertEquals(RiskStatus.ORDER_TOO_LARGE, reserveSpread(40));
+    changeLimits(new LimitChange().setMaxOrderAmount(440));
+    publishMark(SELL_LEG, 0);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveSpread(40));
+    publishMark(SELL_LEG, 10);
+    assertEquals(APPLIED, reserveSpread(40));
+    assertWorstCases(480, 400, 880);
+    assertEquals(
+        POSITION_LIMIT_EXCEEDED,
+        updateBook(RiskModel.RESERVE_ORDER, new OrderArguments(SELL_LEG, -1, 10, "outright")));
+    closeOrder(ORDER_ID);
+    assertWorstCases(0, 0, 0);
+    assertNull(book.getRecord(LegReservations.TABLE, ORDER_ID));
+  }
+
+  @Test
+  void sellLegMustFitShortSide() {
+    applyTrade("1", "", -700, 1);
+    assertEquals(LIMIT_EXCEEDED, reserveSpread(31));
+    assertEquals(APPLIED, reserveSpread(30));
+  }
+
+  @Test
+  void declaredLegStaysReservedUntilItIsBooked() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    applyReport(createLeg(SELL_LEG, "1", 10));
+    assertWorstCases(380, 400, 880);
+    applyReport(createLeg(BUY_LEG, "1", 10));
+    assertWorstCases(370, 290, 870);
+    publishMark(BUY_LEG, 12);
+    assertWorstCases(410, 280, 910);
+    applyReport(createStatus("a", 10, 0));
+    assertWorstCases(20, -20, 220);
+    assertFalse(getLimit().halted());
+  }
+
+  @Test
+  void replacementScalesDeclaredLegs() {
+    reserveSpread(40);
+    assertEquals(LIMIT_EXCEEDED, replaceSpread(84));
+    assertWorstCases(480, 400, 880);
+    assertEquals(APPLIED, replaceSpread(80));
+    assertWorstCases(960, 800, 1760);
+  }
+
+  @Test
+  void refusedSpreadLeavesNoReservation() {
+    CheckedOrders.Request request = new CheckedOrders.Request(createSpread(84), 1, "");
+    assertEquals(LIMIT_EXCEEDED, book.update(CheckedOrders.RESERVE, request).status());
+    assertWorstCases(0, 0, 0);
+    assertNull(book.getRecord(LegReservations.TABLE, ORDER_ID));
+  }
+
+  @Test
+  void reservationWithoutLegsDoesNotCoverSpread() {
+    reserveOrder(ORDER_ID, 40, 1);
+    CheckedOrders.Request request = new CheckedOrders.Request(createSpread(40), 1, "");
+    assertEquals(RiskStatus.DUPLICATE, book.update(CheckedOrders.CHECK_AGAIN, request).status());
+  }
+
+  @Test
+  void spreadIsClosingOnlyIfEachLegIs() {
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(BUY_LEG, -20, 11, "1", ""));
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(SELL_LEG, 10, 10, "2", ""));
+    controls.haltScope(RiskScope.ofBook(BOOK), "test", true);
+    assertEquals(RiskStatus.REDUCE_ONLY, reserveSpread(11));
+    assertEquals(APPLIED, reserveSpread(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"21=0", "21=1,21=-1", "7=1", "21", "21=1,", "a=1"})
+  void refusesInvalidLegs(String legs) {
+    OrderArguments order = new OrderArguments(INSTRUMENT, 1, 1, "a", false, legs);
+    assertThrows(IllegalArgumentException.class, () -> updateBook(RiskModel.RESERVE_ORDER, order));
+  }
+
+  @Test
+  void undeclaredLegFreesNoHeadroomWhileOtherLegIsMissing() {
+    reserveOrder(ORDER_ID, 40, 1);
+    applySummary("1", 40, 0);
+    applyReport(createLeg(SELL_LEG, "1", 40));
+    assertWorstCases(40, 400, 440);
+    publishMark(SELL_LEG, 12);
+    assertWorstCases(40, 480, 520);
+    applyReport(createLeg(BUY_LEG, "1", 40));
+    assertWorstCases(-40, 40, 920);
+    assertFalse(getLimit().halted());
+  }
+
+  @Test
+  void bustOfOneLegFreesNoHeadroomUntilStatement() {
+    reserveOrder(ORDER_ID, 40, 1);
+    applySummary("1", 40, 0);
+    OrderReport sale = createLeg(SELL_LEG, "1", 40);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 40);
+    applyReport(sale);
+    applyReport(purchase);
+    OrderReport bust = createBust(purchase);
+    applyReport(bust);
+    assertWorstCases(40, 400, 840);
+    reconcileBook(sale, purchase, bust, createBust(sale));
+    assertWorstCases(0, 0, 0);
+    assertNull(book.getRecord(OpenOrder.TABLE, ORDER_ID));
+  }
+
+  static Stream<LimitChange> listExceededLimits() {
+    return Stream.of(
+        new LimitChange().setGrossLimit(839),
+        new LimitChange().setPositionLimit(BUY_LEG, 39),
+        new LimitChange().setPositionLimit(SELL_LEG, 39));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExceededLimits")
+  void undeclaredLegsHaltBookThatTheyTakePastLimit(LimitChange change) {
+    changeLimits(change);
+    assertEquals(HALTED, tradeUndeclaredSpread().status());
+    assertEquals(List.of(40L, -40L), List.of(getQuantity(BUY_LEG), getQuantity(SELL_LEG)));
+  }
+
+  @Test
+  void undeclaredLegsHaltBookThatTheyTakePastNetLimit() {
+    publishMark(BUY_LEG, 36);
+    assertEquals(HALTED, tradeUndeclaredSpread().status());
+  }
+
+  @Test
+  void undeclaredLegsWithinEveryLimitDoNotHalt() {
+    changeLimits(
+        new LimitChange().setNetLimit(40).setGrossLimit(840).setPositionLimit(BUY_LEG, 40));
+    assertEquals(APPLIED, tradeUndeclaredSpread().status());
+  }
+
+  @Test
+  void declaredLegsDoNotHaltAfterLowerLimit() {
+    reserveSpread(40);
+    changeLimits(new LimitChange().setGrossLimit(1));
+    applySummary("1", 40, 0);
+    applyReport(createLeg(SELL_LEG, "1", 40));
+    assertEquals(APPLIED, applyReport(createLeg(BUY_LEG, "1", 40)).status());
+  }
+
+  private ReportOutcome tradeUndeclaredSpread() {
+    assertEquals(APPLIED, reserveOrder(ORDER_ID, 40, 1));
+    applySummary("1", 40, 0);
+    assertEquals(APPLIED, applyReport(createLeg(BUY_LEG, "1", 40)).status());
+    return applyReport(createLeg(SELL_LEG, "1", 40));
+  }
+
+  private static OrderArguments createSpread(long quantity) {
+    return new OrderArguments(INSTRUMENT, quantity, 1, ORDER_ID)
+        .withLeg(BUY_LEG, quantity)
+        .withLeg(SELL_LEG, -quantity);
+  }
+
+  private RiskStatus reserveSpread(long quantity) {
+    return updateBook(RiskModel.RESERVE_ORDER, createSpread(quantity));
+  }
+
+  private RiskStatus replaceSpread(long quantity) {
+    OrderArguments order = new OrderArguments(INSTRUMENT, quantity, 1, ORDER_ID);
+    return book.update(CheckedOrders.REPLACE, new CheckedOrders.Request(order, 1, "", 2)).status();
+  }
+
+  private void applySummary(String executionId, long quantity, long leavesQuantity) {
+    applyReport(
+        createTrade("a", executionId, quantity).toBuilder().setSummary(2, 40).build(),
+        40 - leavesQuantity,
+        leavesQuantity);
+  }
+
+  private OrderReport createLeg(long instrument, String executionId, long quantity) {
+    return OrderReport.builder(ReportType.TRADE, instrument, instrument == BUY_LEG)
+        .setOrder(ORDER_ID)
+        .setExecution(TRADE_DATE, executionId, quantity, 10)
+        .setTimeMs(book.getWallTimeMs())
+        .setLeg(40)
+        .build();
+  }
+
+  private OrderReport createBust(OrderReport leg) {
+    book.advanceTime(Duration.ofMillis(1));
+    return OrderReport.builder(ReportType.BUST, leg.instrument(), leg.buy())
+        .setOrder(ORDER_ID)
+        .setExecution(TRADE_DATE, "bust", 0, 0)
+        .setReferenceId(leg.executionId())
+        .setTimeMs(book.getWallTimeMs())
+        .setLeg(40)
+        .build();
+  }
+
+  private void publishMark(long instrument, long price) {
+    updateBook(RiskModel.MARK, new MarkArguments(instrument, price, 1));
+  }
+
+  private void changeLimits(LimitChange change) {
+    controls.changeLimits(RiskScope.ofBook(BOOK), change);
+  }
+
+  /** These are what the book adds to the sums of its desk and the firm. */
+  private void assertWorstCases(long longAmount, long shortAmount, long grossAmount) {
+    assertEquals(
+        new WorstCases(longAmount, shortAmount, grossAmount),
+        controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
+  }
+}

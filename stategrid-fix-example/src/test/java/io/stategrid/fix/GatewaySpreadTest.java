@@ -135,10 +135,12 @@ class GatewaySpreadTest extends VenueModelFixture {
     assertEquals(isOneLeg ? -100 : 0, getQuantity(8));
   }
 
+  /** The summary stays reserved, and so do the two booked legs, on their opposite sides. */
   private void assertAwaitingLegs(long expectedQuantity) throws InterruptedException {
     assertRefusingOrders();
     assertEquals(
-        List.of(expectedQuantity, 100L), List.of(getQuantity(INSTRUMENT), getReservedQuantity()));
+        List.of(expectedQuantity, 100 + 2 * expectedQuantity),
+        List.of(getQuantity(INSTRUMENT), getReservedQuantity()));
   }
 
   private ModelOrder placeSpread() throws InterruptedException {

@@ -8,13 +8,15 @@ import java.time.Duration;
 
 /**
  * What a book has granted to one incarnation of a holder, whose id is the row key. The totals are
- * cumulative, so a repeated or late update changes nothing.
+ * cumulative, so a repeated or late update changes nothing. They wrap around, so only their
+ * differences have a meaning.
  *
  * @param holder the name that {@link OrderChecker#openAllowance} was given
  * @param consumedTotal the charges of the recorded orders
  * @param revokedStatementId the statement id, at the revocation, of the source named {@code holder}
  * @param positionLimitEpoch the book's count of added position limits that the holder has seen. Its
  *     earlier orders are recorded.
+ * @param markEpoch the same for the epochs in which the book measures the rises of its marks
  */
 public record Allowance(
     String holder,
@@ -25,7 +27,8 @@ public record Allowance(
     long recordedOrderCount,
     long lossEpoch,
     long revokedStatementId,
-    long positionLimitEpoch) {
+    long positionLimitEpoch,
+    long markEpoch) {
   /** The stages of an allowance. */
   public enum State {
     ACTIVE,
@@ -53,11 +56,39 @@ public record Allowance(
       TABLE.getSchema().getLongField("recordedOrderCount");
   static final LongField<Allowance> POSITION_LIMIT_EPOCH =
       TABLE.getSchema().getLongField("positionLimitEpoch");
+  static final LongField<Allowance> MARK_EPOCH = TABLE.getSchema().getLongField("markEpoch");
   static final LongField<Allowance> LOSS_EPOCH = TABLE.getSchema().getLongField("lossEpoch");
   static final LongField<Allowance> REVOKED_STATEMENT_ID =
       TABLE.getSchema().getLongField("revokedStatementId");
 
-  /** Returns what it adds to each of the book's worst cases. That covers its unrecorded orders. */
+  /** Creates a row as release 0.4 stored it. */
+  public Allowance(
+      String holder,
+      State state,
+      long grantedTotal,
+      long consumedTotal,
+      long returnedTotal,
+      long recordedOrderCount,
+      long lossEpoch,
+      long revokedStatementId,
+      long positionLimitEpoch) {
+    this(
+        holder,
+        state,
+        grantedTotal,
+        consumedTotal,
+        returnedTotal,
+        recordedOrderCount,
+        lossEpoch,
+        revokedStatementId,
+        positionLimitEpoch,
+        0);
+  }
+
+  /**
+   * Returns what covers its unrecorded orders. The book's worst cases count that amount, times the
+   * largest rise of a mark or an FX rate that those orders can have had.
+   */
   public long getHeldAmount() {
     return grantedTotal - consumedTotal - returnedTotal;
   }

@@ -50,6 +50,8 @@ final class AllowanceBalance {
   private long positionLimitEpoch;
   private long acceptedCountAtEpoch;
   private long acknowledgedEpoch;
+  private long markEpoch;
+  private long acceptedCountAtMarkEpoch;
   private State state = State.ACTIVE;
 
   AllowanceBalance(long holderId, String holder) {
@@ -130,6 +132,14 @@ final class AllowanceBalance {
     }
   }
 
+  /** Works as {@link #observePositionLimits}, for the {@link BookControls#markEpoch}. */
+  void observeMarkEpoch(long epoch) {
+    if (epoch > markEpoch) {
+      markEpoch = epoch;
+      acceptedCountAtMarkEpoch = acceptedCount;
+    }
+  }
+
   /** Accepts no further order, even after a late grant. */
   void stopOrders() {
     state = state == State.ACTIVE ? State.REVOKED : state;
@@ -138,7 +148,7 @@ final class AllowanceBalance {
   /** Returns whether the owner lacks an order, a return or the final report. */
   boolean hasChanges() {
     return recordedCount < acceptedCount
-        || acknowledgedReturnedTotal < returnedTotal
+        || acknowledgedReturnedTotal != returnedTotal
         || acknowledgedEpoch < positionLimitEpoch
         || state == State.REVOKED;
   }
@@ -171,18 +181,17 @@ final class AllowanceBalance {
                   orders[offset + NET_LIMIT]),
               orders[offset + TIME_MS]));
     }
-    // A total that would overflow stays as it is, and orders fall back to the owner.
-    boolean canGrow = requestedAmount <= Long.MAX_VALUE - grantedTotal;
     return new Report(
         holderId,
         holder,
         grantedTotal,
-        grantedTotal + (canGrow ? requestedAmount : 0),
+        grantedTotal + requestedAmount,
         returnedTotal,
         recordedCount,
         OrderRecord.encodeRecords(records),
         state != State.ACTIVE && endCount == acceptedCount,
-        endCount >= acceptedCountAtEpoch ? positionLimitEpoch : acknowledgedEpoch);
+        endCount >= acceptedCountAtEpoch ? positionLimitEpoch : acknowledgedEpoch,
+        endCount >= acceptedCountAtMarkEpoch ? markEpoch : 0);
   }
 
   /** Returns whether {@code reply} has granted anything. */

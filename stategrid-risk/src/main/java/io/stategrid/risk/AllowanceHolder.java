@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Refills, verifies, shrinks and reports one allowance, on the thread of its agent. */
 final class AllowanceHolder {
-  private static final long SUM_LIFETIME_NS = 2_000_000_000;
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
   private static final long STALE_READ_INTERVAL_NS = 10_000_000;
@@ -49,6 +48,7 @@ final class AllowanceHolder {
   private long nextReportNs;
   private long nextBookReadNs;
   private long bookHeadroom;
+  private double allowanceRise;
   private long demandAmount;
   private long targetAmount;
   private boolean hasHierarchy;
@@ -61,11 +61,8 @@ final class AllowanceHolder {
   /** Whether a refill cannot wait for the periodic sums. */
   private boolean isLow;
 
-  /** Whether the check has the next two values, for this hierarchy. */
+  /** Whether the check has the totals of this hierarchy. */
   private boolean isVerified;
-
-  private boolean fitsParents;
-  private long verifiedStartNs;
 
   AllowanceHolder(Grid grid, LocalCheck check, long maxAmount, long waitNs, long nowNs) {
     this.grid = grid;
@@ -109,7 +106,7 @@ final class AllowanceHolder {
   }
 
   /**
-   * Compares the sums with their limits. It takes the check's monitor only for a new result.
+   * Settles a refill by the sums. It takes the check's monitor only for that or a new hierarchy.
    *
    * @param nowNs is past the wait for {@code hierarchy}, and precedes this call
    */
@@ -123,16 +120,11 @@ final class AllowanceHolder {
       fits &= total.getHeadroom() >= 0;
     }
     boolean settlesRefill = hasUnverifiedAmount && startNs - (grantTimeNs + waitNs) >= 0;
-    if (settlesRefill
-        || !isVerified
-        || fits != fitsParents
-        || startNs - verifiedStartNs >= SUM_LIFETIME_NS / 8) {
+    if (settlesRefill || !isVerified) {
       isVerified = true;
-      fitsParents = fits;
-      verifiedStartNs = startNs;
       hasUnverifiedAmount &= !settlesRefill;
       synchronized (check) {
-        check.setVerification(hierarchy, startNs + SUM_LIFETIME_NS, fits);
+        check.setParents(hierarchy, parentTotals, isListed);
         if (settlesRefill) {
           balance.settleRefill(fits);
         }
@@ -199,7 +191,7 @@ final class AllowanceHolder {
   }
 
   private static boolean isRequesting(@Nullable Report report) {
-    return report != null && report.requestedTotal() > report.grantedTotal();
+    return report != null && report.requestedTotal() != report.grantedTotal();
   }
 
   private void readBook(BookTotalRows totals, long nowNs) {
@@ -210,6 +202,8 @@ final class AllowanceHolder {
       nextBookReadNs = nowNs + PeriodicSum.INTERVAL_NS - STALE_READ_INTERVAL_NS;
       synchronized (check) {
         balance.observePositionLimits(totals.controls.getLong(BookControls.POSITION_LIMIT_EPOCH));
+        balance.observeMarkEpoch(totals.controls.getLong(BookControls.MARK_EPOCH));
+        allowanceRise = totals.controls.getDouble(BookControls.ALLOWANCE_RISE);
         // What it holds counts against closing orders, because it may cover unrecorded ones.
         bookHeadroom = check.isReduceOnly(totals) ? 0 : totals.computeHeadroom();
         long recentAmount =
@@ -242,7 +236,8 @@ final class AllowanceHolder {
   }
 
   /** Returns the part of a scope's headroom to hold, which leaves the last of it to others. */
-  private long computeShare(long headroom, int bookCount) {
+  private long computeShare(long scopeHeadroom, int bookCount) {
+    long headroom = MarkRises.discountHeadroom(scopeHeadroom, allowanceRise);
     long busyShare = headroom / BUSY_DIVISOR / Math.min(bookCount, MAX_BUSY_BOOK_COUNT);
     return Math.max(
         0, Math.max(headroom / IDLE_DIVISOR / bookCount, Math.min(demandAmount, busyShare)));

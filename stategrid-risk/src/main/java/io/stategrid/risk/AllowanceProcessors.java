@@ -7,6 +7,7 @@ import static io.stategrid.risk.Allowance.RETURNED;
 import static io.stategrid.risk.Allowance.STATE;
 
 import io.stategrid.Limits;
+import io.stategrid.LongField;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -26,6 +27,7 @@ final class AllowanceProcessors {
    * @param last whether the holder accepts no more orders, and has no further record
    * @param positionLimitEpoch the {@link Allowance#positionLimitEpoch} once {@code records} are
    *     stored
+   * @param markEpoch the same for {@link Allowance#markEpoch}, or 0
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Report(
@@ -37,7 +39,8 @@ final class AllowanceProcessors {
       long recordedCount,
       byte[] records,
       boolean last,
-      long positionLimitEpoch) {}
+      long positionLimitEpoch,
+      long markEpoch) {}
 
   /**
    * The allowance after a report, and what no copied row shows.
@@ -113,13 +116,24 @@ final class AllowanceProcessors {
   }
 
   private static void updateAllowance(ProcessorContext context, Row<Allowance> row, Report report) {
-    if (!row.exists()) {
-      long epoch = BookControls.getRow(context).getLong(BookControls.POSITION_LIMIT_EPOCH);
+    boolean isNew = !row.exists();
+    if (isNew) {
+      Row<BookControls> controls = BookControls.getRow(context);
       row.set(
           new Allowance(
-              report.holder(), State.ACTIVE, 0, 0, 0, 0, context.getLossEpoch(), 0, epoch));
+              report.holder(),
+              State.ACTIVE,
+              0,
+              0,
+              0,
+              0,
+              context.getLossEpoch(),
+              0,
+              controls.getLong(BookControls.POSITION_LIMIT_EPOCH),
+              controls.getLong(BookControls.MARK_EPOCH)));
     }
-    if (row.getLong(GRANTED) < report.grantedTotal()
+    if (row.getLong(GRANTED) - report.grantedTotal() < 0
+        || (isNew && report.grantedTotal() != 0)
         || row.getLong(RECORDED_COUNT) < report.recordedCount()) {
       revokeAllowance(context, row);
       row.setEnum(STATE, State.LOST);
@@ -130,12 +144,11 @@ final class AllowanceProcessors {
       return;
     }
     boolean isComplete = storeRecords(context, row, report);
-    if (isComplete
-        && report.positionLimitEpoch() > row.getLong(Allowance.POSITION_LIMIT_EPOCH)
-        && row.getEnum(STATE) == State.ACTIVE) {
-      row.setLong(Allowance.POSITION_LIMIT_EPOCH, report.positionLimitEpoch());
+    if (isComplete && row.getEnum(STATE) == State.ACTIVE) {
+      raiseEpoch(row, Allowance.POSITION_LIMIT_EPOCH, report.positionLimitEpoch());
+      raiseEpoch(row, Allowance.MARK_EPOCH, report.markEpoch());
     }
-    if (report.returnedTotal() > row.getLong(RETURNED)) {
+    if (report.returnedTotal() - row.getLong(RETURNED) > 0) {
       row.setLong(RETURNED, report.returnedTotal());
     }
     long requestedAmount = report.requestedTotal() - row.getLong(GRANTED);
@@ -143,7 +156,8 @@ final class AllowanceProcessors {
       endAllowance(context, row);
     } else if (requestedAmount > 0 && row.getEnum(STATE) == State.ACTIVE) {
       // This update's charges still count twice, which errs on the safe side.
-      OpenAmounts.addValue(row, GRANTED, Math.min(requestedAmount, getGrantableAmount(context)));
+      row.setLong(
+          GRANTED, row.getLong(GRANTED) + Math.min(requestedAmount, getGrantableAmount(context)));
     }
   }
 
@@ -160,10 +174,16 @@ final class AllowanceProcessors {
         }
         record.storeAcceptedOrder(context, report.holder(), report.holderId(), number);
         row.setLong(RECORDED_COUNT, number);
-        OpenAmounts.addValue(row, CONSUMED, record.chargedAmount());
+        row.setLong(CONSUMED, row.getLong(CONSUMED) + record.chargedAmount());
       }
     }
     return true;
+  }
+
+  private static void raiseEpoch(Row<Allowance> row, LongField<Allowance> field, long epoch) {
+    if (epoch > row.getLong(field)) {
+      row.setLong(field, epoch);
+    }
   }
 
   private static long getGrantableAmount(ProcessorContext context) {
@@ -174,7 +194,10 @@ final class AllowanceProcessors {
             && LimitProcessors.checkBook(context, limit) == RiskStatus.APPLIED
             && HaltProcessor.checkBookHalts(context, false) == RiskStatus.APPLIED;
     return isGranting
-        ? Math.max(0, WorstCases.computeHeadroom(BookRows.getExposureRow(context), limit, controls))
+        ? MarkRises.discountHeadroom(
+            Math.max(
+                0, WorstCases.computeHeadroom(BookRows.getExposureRow(context), limit, controls)),
+            controls.getDouble(BookControls.ALLOWANCE_RISE))
         : 0;
   }
 
@@ -241,6 +264,7 @@ final class AllowanceProcessors {
           getOutdatedAmount(controls, after) - getOutdatedAmount(controls, before));
       BookRows.incrementSequence(context);
     }
+    MarkRises.followAllowance(BookControls.getRow(context), before, after);
   }
 
   private static long getOutdatedAmount(Row<BookControls> controls, Allowance allowance) {

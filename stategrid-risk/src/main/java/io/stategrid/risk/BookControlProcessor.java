@@ -103,7 +103,11 @@ final class BookControlProcessor {
             stored.hasHalts(),
             stored.positionLimitCount() + changePositionLimits(context, change),
             stored.positionLimitEpoch() + (addsPositionLimit ? 1 : 0),
-            addsPositionLimit ? stored.allowanceAmount() : stored.outdatedAllowanceAmount());
+            addsPositionLimit ? stored.allowanceAmount() : stored.outdatedAllowanceAmount(),
+            stored.markEpoch(),
+            stored.earlierEpochAmount(),
+            stored.allowanceRise(),
+            stored.epochRise());
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;
     }

@@ -4,13 +4,14 @@ import static io.stategrid.risk.LimitChange.NO_LIMIT;
 
 import io.stategrid.BooleanField;
 import io.stategrid.DecimalPlaces;
+import io.stategrid.DoubleField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * A book's limits other than the net one. Ticks and fills neither read nor write the row.
+ * A book's limits other than the net one. Fills neither read nor write the row.
  *
  * @param needsVerification whether the hierarchy may list the book, so that only an {@link
  *     OrderChecker} may reserve in it
@@ -19,6 +20,11 @@ import io.stategrid.Table;
  * @param positionLimitEpoch increases whenever an instrument without a position limit gets one
  * @param outdatedAllowanceAmount what the allowances with an earlier epoch hold. Their unrecorded
  *     orders may be in an instrument with a position limit.
+ * @param markEpoch the current epoch of {@link MarkRises}
+ * @param earlierEpochAmount what the allowances with an earlier {@link Allowance#markEpoch} hold
+ * @param allowanceRise the largest rise of an instrument's value since the previous epoch's start,
+ *     such as 0.1 for 10%. The worst cases count {@code allowanceAmount} with it.
+ * @param epochRise the largest since the current epoch's start
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
@@ -29,7 +35,11 @@ record BookControls(
     boolean hasHalts,
     long positionLimitCount,
     long positionLimitEpoch,
-    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long outdatedAllowanceAmount) {
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long outdatedAllowanceAmount,
+    long markEpoch,
+    @DecimalPlaces(RiskModel.DECIMAL_PLACES) long earlierEpochAmount,
+    double allowanceRise,
+    double epochRise) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -38,7 +48,7 @@ record BookControls(
   record PositionLimit(long maxQuantity) {}
 
   static final BookControls NONE =
-      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0);
+      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -53,6 +63,12 @@ record BookControls(
       TABLE.getSchema().getLongField("positionLimitEpoch");
   static final LongField<BookControls> OUTDATED_ALLOWANCE_AMOUNT =
       TABLE.getSchema().getLongField("outdatedAllowanceAmount");
+  static final LongField<BookControls> MARK_EPOCH = TABLE.getSchema().getLongField("markEpoch");
+  static final LongField<BookControls> EARLIER_EPOCH_AMOUNT =
+      TABLE.getSchema().getLongField("earlierEpochAmount");
+  static final DoubleField<BookControls> ALLOWANCE_RISE =
+      TABLE.getSchema().getDoubleField("allowanceRise");
+  static final DoubleField<BookControls> EPOCH_RISE = TABLE.getSchema().getDoubleField("epochRise");
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");

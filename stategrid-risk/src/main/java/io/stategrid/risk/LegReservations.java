@@ -59,7 +59,8 @@ final class LegReservations {
 
   /**
    * Follows the reservation of {@code reservedQuantity} in the order's own instrument. Halts the
-   * book if a complete trade's undeclared legs have taken it past a limit.
+   * book if it has granted the order, and a complete trade's undeclared legs have taken it past a
+   * limit.
    *
    * @param isValued whether the book's open amounts include its orders
    */
@@ -96,6 +97,7 @@ final class LegReservations {
     List<OrderLeg> tradedLegs = OrderLeg.parseLegs(stored.traded());
     if (isValued
         && isComplete
+        && order.getBoolean(OrderState.RESERVED)
         && hasUndeclaredLeg(order, tradedLegs)
         && OrderLimits.isTakenPastLimit(
             context, tradedLegs, computeOwnAmount(context, order, reservedQuantity))) {

@@ -5,6 +5,7 @@ import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.AllowanceProcessors.Reply;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,12 @@ final class LocalCheck {
     final Row<Position> position = Position.TABLE.newRow();
     final Row<PositionTerms> terms = PositionTerms.TABLE.newRow();
     final Row<BookControls.PositionLimit> positionLimit = BookControls.POSITION_TABLE.newRow();
+    final Row<OpenOrder> order = OpenOrder.TABLE.newRow();
     final Row<?>[] headRows = {head};
 
     /** The rows of the book, and then the firm's head. */
     final Row<?>[] plainRows = {
-      totals.exposure, totals.limit, totals.controls, allowance, position, head
+      totals.exposure, totals.limit, totals.controls, allowance, position, order, head
     };
 
     final Row<?>[] allRows = {
@@ -37,6 +39,7 @@ final class LocalCheck {
       totals.controls,
       allowance,
       position,
+      order,
       terms,
       positionLimit,
       head
@@ -46,6 +49,10 @@ final class LocalCheck {
   }
 
   private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
+
+  /** Is read, and ignored, in place of an id that may be no valid row key. */
+  private static final String PLACEHOLDER_ID = "-";
+
   private static final long NO_VERSION = -1;
   private static final long MILLISECOND_NS = 1_000_000;
 
@@ -55,6 +62,7 @@ final class LocalCheck {
   private final Grid grid;
   private final Timer timer;
 
+  private final RecentOrderIds recentIds = new RecentOrderIds();
   private @Nullable Reply reply;
   private long reportTimeNs;
 
@@ -71,8 +79,8 @@ final class LocalCheck {
 
   private long hierarchyVersion;
   private String parentKey = RiskScope.FIRM.getRowKey();
-  private long sumExpiryNs;
-  private boolean fitsParents;
+  private PeriodicSum.Total[] parentTotals = {};
+  private boolean isListed;
   private boolean hasPositionLimits;
 
   /** The {@link HierarchyRows.Head#haltVersion} of the next two fields. */
@@ -123,24 +131,30 @@ final class LocalCheck {
             newReply.wallTimeMs() + Math.ceilDiv(nowNs - sendTimeNs, MILLISECOND_NS));
   }
 
-  /** Keeps the result of the sums of the book's parents in one version of the hierarchy. */
-  void setVerification(Hierarchy hierarchy, long expiryNs, boolean fits) {
+  /** Keeps the completed sums of the book's limited parents in one version of the hierarchy. */
+  void setParents(Hierarchy hierarchy, List<PeriodicSum.Total> totals, boolean isBookListed) {
     if (hierarchyVersion != hierarchy.version()) {
       hierarchyVersion = hierarchy.version();
       parentKey = hierarchy.getParentScope(book).getRowKey();
       haltVersion = NO_VERSION;
     }
-    sumExpiryNs = expiryNs;
-    fitsParents = fits;
+    parentTotals = totals.toArray(PeriodicSum.Total[]::new);
+    isListed = isBookListed;
   }
 
   /** See {@link OrderChecker#tryReserve}. */
   synchronized RiskStatus tryReserve(long instrument, long quantity, long price, String orderId) {
+    long idHash = RecentOrderIds.computeHash(orderId);
+    if (recentIds.containsHash(idHash)) {
+      return RiskStatus.DUPLICATE;
+    }
     Reply owner = reply;
     if (owner == null || !balance.isActive()) {
       return RiskStatus.NO_ALLOWANCE;
     }
     Rows rows = ROWS.get();
+    boolean isPlainId = isPlainId(orderId);
+    rows.order.setKey(isPlainId ? orderId : PLACEHOLDER_ID);
     balance.stageOrder(instrument, quantity, price, orderId);
     if (!readBookAndHead(rows, instrument) || !readHalts(rows)) {
       return RiskStatus.STALE_COPY;
@@ -152,6 +166,9 @@ final class LocalCheck {
     if (status != RiskStatus.APPLIED) {
       return status;
     }
+    if (isPlainId && rows.order.exists()) {
+      return RiskStatus.DUPLICATE;
+    }
     if (!hasValidMark(rows, owner, instrument, elapsedMs)) {
       return RiskStatus.NO_VALID_MARK;
     }
@@ -162,7 +179,7 @@ final class LocalCheck {
       return status;
     }
     if ((hasPositionLimits && rows.positionLimit.exists())
-        || !isPlainId(orderId)
+        || !isPlainId
         || !OrderLimits.isLocalQuantity(rows.totals, rows.position, rows.terms, quantity)) {
       return RiskStatus.OWNER_REQUIRED;
     }
@@ -177,6 +194,7 @@ final class LocalCheck {
         BookRows.getSequence(totals.exposure, totals.limit))) {
       return RiskStatus.NO_ALLOWANCE;
     }
+    recentIds.addHash(idHash);
     balance.describeLastCheck(
         replyWallTimeMs + (nowNs - replyTimeNs) / MILLISECOND_NS,
         markPrice,
@@ -254,11 +272,17 @@ final class LocalCheck {
     }
     if (!rows.allowance.exists()
         || rows.allowance.getEnum(Allowance.STATE) != Allowance.State.ACTIVE
-        || rows.allowance.getLong(Allowance.GRANTED) < balance.getGrantedTotal()
+        || rows.allowance.getLong(Allowance.GRANTED) - balance.getGrantedTotal() < 0
         || elapsedMs >= owner.validityMs()
-        || !isVerifiedVersion
-        || nowNs - sumExpiryNs >= 0) {
+        || !isVerifiedVersion) {
       return RiskStatus.NO_ALLOWANCE;
+    }
+    boolean fitsParents = isListed;
+    for (PeriodicSum.Total total : parentTotals) {
+      if (total.isExpired(nowNs)) {
+        return RiskStatus.NO_ALLOWANCE;
+      }
+      fitsParents &= total.getHeadroom() >= 0;
     }
     boolean isReduceOnly =
         firmHaltStatus != RiskStatus.APPLIED

@@ -40,7 +40,12 @@ public final class OrderChecker {
 
   /** What a member must copy, besides {@link #TABLES}, to open an allowance. */
   public static final List<Table<?>> ALLOWANCE_TABLES =
-      List.of(Allowance.TABLE, Position.TABLE, PositionTerms.TABLE, BookControls.POSITION_TABLE);
+      List.of(
+          Allowance.TABLE,
+          Position.TABLE,
+          PositionTerms.TABLE,
+          BookControls.POSITION_TABLE,
+          OpenOrder.TABLE);
 
   private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
   private static final Duration STALE_RETRY_INTERVAL = Duration.ofMillis(1);
@@ -90,8 +95,8 @@ public final class OrderChecker {
    * orders on no other.
    *
    * @param holder names it for operators: the name of this process's source, if it has one
-   * @param maxAmount the most that it holds, in fixed point. It is refilled at three quarters of
-   *     that.
+   * @param maxAmount the most that it holds, in fixed point, up to 2^48. It is refilled at three
+   *     quarters of that.
    * @return the id by which {@link AllowanceControls} knows it
    * @throws IllegalArgumentException if the book is not listed, or the member lacks a table's copy
    * @throws IllegalStateException if this checker has an allowance of the book
@@ -117,7 +122,9 @@ public final class OrderChecker {
    * background, as by {@link #reserveOrder}.
    *
    * @param instrument one without a name; its quantity is whole, and its price has four places
-   * @param orderId unique within the book. A duplicate is not detected, and is reserved twice.
+   * @param orderId unique within the book. That of an open order, or of one of this allowance's
+   *     last 512, is a {@code DUPLICATE}. An order with any other ended order's id is reserved in
+   *     full.
    * @return {@code APPLIED} if the order may be sent; {@code NO_ALLOWANCE}, {@code STALE_COPY} or
    *     {@code OWNER_REQUIRED} if {@link #reserveOrder} may still accept it; or else why it is
    *     refused
@@ -329,6 +336,9 @@ public final class OrderChecker {
       for (int count = 0; status == RiskStatus.STALE_COPY && count < STALE_RETRY_COUNT; count++) {
         timer.parkThread(STALE_RETRY_INTERVAL.toNanos());
         status = tryReserve(book, order);
+      }
+      if (status == RiskStatus.DUPLICATE) {
+        awaitRecords(book); // The owner then refuses it too, and records that.
       }
       return status == RiskStatus.APPLIED;
     } catch (ArithmeticException exception) {

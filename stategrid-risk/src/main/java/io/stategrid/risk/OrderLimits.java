@@ -216,7 +216,8 @@ final class OrderLimits {
     WorstCases cases =
         WorstCases.computeWorstCases(BookRows.getExposureRow(context), limit, controls);
     // An idle allowance shrinks as the book approaches a limit.
-    long excludedAmount = ownAmount + controls.getLong(BookControls.ALLOWANCE_AMOUNT);
+    long excludedAmount =
+        WorstCases.addSaturating(ownAmount, MarkRises.computeAllowanceAmount(controls));
     return (netChange != 0
             && cases.getNetAmount(Long.signum(netChange)) - excludedAmount
                 > limit.getLong(BookLimit.LIMIT))

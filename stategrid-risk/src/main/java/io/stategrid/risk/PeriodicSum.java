@@ -22,7 +22,10 @@ final class PeriodicSum {
     private long longAmount;
     private long shortAmount;
     private long grossAmount;
-    private long headroom;
+
+    // Written in this order, so that a check never pairs a new expiry with an old headroom.
+    private volatile long headroom;
+    private volatile long expiryNs;
 
     private Total(Parent parent) {
       this.parent = parent;
@@ -31,6 +34,13 @@ final class PeriodicSum {
     /** Returns what could be added to all three worst cases; negative past a limit. */
     long getHeadroom() {
       return headroom;
+    }
+
+    /**
+     * Returns whether the last sum is too old for an order. Call it before {@link #getHeadroom}.
+     */
+    boolean isExpired(long nowNs) {
+      return nowNs - expiryNs >= 0;
     }
 
     int getBookCount() {
@@ -48,12 +58,13 @@ final class PeriodicSum {
     }
 
     /** Returns whether it has crossed a limit. */
-    private boolean completeSum() {
+    private boolean completeSum(long startNs) {
       boolean wasPastLimit = headroom < 0;
       HierarchyRows.Limits limits = parent.limits();
       headroom =
           WorstCases.computeHeadroom(
               longAmount, shortAmount, grossAmount, limits.netLimit(), limits.grossLimit());
+      expiryNs = startNs + LIFETIME_NS;
       return wasPastLimit != (headroom < 0);
     }
   }
@@ -84,6 +95,9 @@ final class PeriodicSum {
   }
 
   static final long INTERVAL_NS = 100_000_000;
+
+  /** Bounds how long a stale partition, or a stall of the agent, can hide a parent's breach. */
+  static final long LIFETIME_NS = 250_000_000;
 
   private final Grid grid;
   private final long minIntervalNs;
@@ -150,7 +164,7 @@ final class PeriodicSum {
     dueNs = startNs + INTERVAL_NS;
     boolean hasCrossedLimit = false;
     for (Total total : totalsByScope.values()) {
-      hasCrossedLimit |= total.completeSum();
+      hasCrossedLimit |= total.completeSum(startNs);
     }
     return hasCrossedLimit ? Progress.CROSSED_LIMIT : Progress.COMPLETED;
   }

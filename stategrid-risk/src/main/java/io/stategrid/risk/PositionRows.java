@@ -54,7 +54,14 @@ final class PositionRows {
     }
     long oldValue = stored.exists() ? computeValue(context, position) : 0;
     if (isNewer) {
+      long markPrice = position.getLong(Position.MARK_PRICE);
+      double oldUnitValue = Valuation.computeUnitValue(stored, instrument, markPrice);
       stored.set(terms);
+      MarkRises.followValue(
+          context,
+          instrument,
+          oldUnitValue,
+          Valuation.computeUnitValue(stored, instrument, markPrice));
     }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     replacePosition(
@@ -177,6 +184,8 @@ final class PositionRows {
       long quantity,
       long markPrice,
       long sequence) {
+    MarkRises.followMark(
+        context, position.getLongKey(), position.getLong(Position.MARK_PRICE), markPrice);
     replacePosition(
         context,
         position,

@@ -295,6 +295,7 @@ public final class RiskModel {
             DecisionRows.TABLE,
             Allowance.TABLE,
             Allowance.TOMBSTONE_TABLE,
+            MarkRises.TABLE,
             HaltSet.TABLE,
             HierarchyRows.HEAD_TABLE,
             HierarchyRows.ENTRY_TABLE,

@@ -104,7 +104,6 @@ final class SpreadLegs {
     order.setInt(MISSING_LEG_COUNT, 0);
     order.setBoolean(OrderState.LEGS_OVERDUE, false);
     order.setLong(OrderState.SUMMARY_QUANTITY, 0);
-    LegReservations.clearAmendments(context, orderId);
     Row<Spread> row = context.getRow(TABLE, orderId);
     if (row.exists()) {
       row.delete();

@@ -66,6 +66,7 @@ final class StatementOrders {
         SpreadLegs.releaseSummaries(context, orderId, order);
       }
       acceptDifference(order);
+      LegReservations.clearAmendments(context, orderId);
     }
     OrderRows.saveState(context, orderId, order);
     return isReleased;
@@ -84,7 +85,10 @@ final class StatementOrders {
       context.forEachRow(
           OrderState.OPEN_TABLE,
           order -> {
-            if ((!isCurrent(source, order) || hasAcceptableDifference(order))
+            if ((!isCurrent(source, order)
+                    || hasAcceptableDifference(order)
+                    || LegReservations.hasAmendments(
+                        context.getRow(LegReservations.TABLE, order.getStringKey())))
                 && BookSources.findOwner(names, order.getStringKey()).equals(sourceName)) {
               orderIds.add(order.getStringKey());
             }

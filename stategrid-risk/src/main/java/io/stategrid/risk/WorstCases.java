@@ -78,7 +78,7 @@ public record WorstCases(long longAmount, long shortAmount, long grossAmount) {
 
   private static long computeSidelessAmount(Row<BookLimit> limit, Row<BookControls> controls) {
     return addSaturating(
-        LimitProcessors.getUsedAmount(limit), controls.getLong(BookControls.ALLOWANCE_AMOUNT));
+        LimitProcessors.getUsedAmount(limit), MarkRises.computeAllowanceAmount(controls));
   }
 
   /** Returns the worst case on the side of an {@link OrderCheck#direction}. */

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.risk.Allowance.State;
 import io.stategrid.risk.AllowanceProcessors.Reply;
 import io.stategrid.risk.AllowanceProcessors.Report;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -248,6 +250,90 @@ class AllowanceProcessorsTest extends BookFixture {
     }
     sendReport(balance.createReport(0));
     assertAmounts(40, 65, 0);
+  }
+
+  @Test
+  void silentAllowanceCountsWithLargestRiseOfAnyMark() {
+    publishMarks(OTHER_INSTRUMENT, 100, 110, 105, 110);
+    assertEquals(110, getWorstLong());
+    publishMarks(9, -100, -50, 75, 10);
+    assertEquals(150, getWorstLong());
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveCheckedOrder("b", 851, 1).status());
+    assertEquals(RiskStatus.APPLIED, reserveCheckedOrder("b", 850, 1).status());
+  }
+
+  @Test
+  void silentAllowanceCountsWithRiseOfMarkAndRate() {
+    Instrument share = new Instrument("SAP", "EUR", BigDecimal.ONE);
+    long instrument = Firm.computeInstrumentId(share, 0);
+    setRate(instrument, 4, 1);
+    updateBook(RiskModel.MARK, new MarkArguments(instrument, 100_000_000, 1, true));
+    setRate(instrument, 5, 2);
+    assertEquals(125, getWorstLong(), 1);
+    updateBook(RiskModel.MARK, new MarkArguments(instrument, 200_000_000, 2, true));
+    assertEquals(250, getWorstLong(), 1);
+  }
+
+  @Test
+  void riseCountsUntilOrdersFromBeforeItAreRecorded() {
+    Report delayed = balance.createReport(0);
+    acceptOrder("a", 50);
+    applyMark(2, 2);
+    for (int count = 0; count < 3; count++) {
+      book.update(AllowanceProcessors.REPORT, delayed);
+      assertEquals(200, getWorstLong());
+    }
+    balance.observeMarkEpoch(book.getRecord(BookControls.TABLE, BookControls.KEY).markEpoch());
+    sendReport(balance.createReport(0));
+    assertEquals(150, getWorstLong());
+  }
+
+  @Test
+  void releaseOfSilentAllowanceEndsItsRise() {
+    applyMark(2, 2);
+    controls.revokeAllowance(BOOK, HOLDER_ID);
+    controls.releaseAllowance(BOOK, HOLDER_ID, List.of());
+    book.update(AllowanceProcessors.REPORT, new AllowanceBalance(6, "next").createReport(100));
+    assertEquals(100, getWorstLong());
+    applyMark(3, 3);
+    assertEquals(150, getWorstLong());
+  }
+
+  @Test
+  void refillsContinueAfterTotalsWrapAround() {
+    new RiskControls(book.createGrid(() -> {}))
+        .changeLimits(RiskScope.ofBook(BOOK), new LimitChange().setNetLimit(LimitChange.NO_LIMIT));
+    long amount = Long.MAX_VALUE / 4;
+    for (int index = 0; index < 10; index++) {
+      Report refill = balance.createReport(2 * amount);
+      sendReport(refill);
+      balance.settleRefill(true);
+      acceptOrder("o" + index, amount);
+      balance.returnExcess(100);
+      sendReport(balance.createReport(0));
+      book.update(AllowanceProcessors.REPORT, refill);
+      assertAmounts(100, amount, 0);
+      closeOrder("o" + index);
+    }
+  }
+
+  private void publishMarks(long instrument, long... prices) {
+    for (long price : prices) {
+      updateBook(RiskModel.MARK, new MarkArguments(instrument, price, 1));
+    }
+  }
+
+  private void setRate(long instrument, long factor, long timeMs) {
+    updateBook(
+        RiskModel.SET_TERMS,
+        TermsArguments.of(Map.of(instrument, new PositionTerms(factor, 0, factor, timeMs))));
+  }
+
+  private long getWorstLong() {
+    return new RiskControls(book.createGrid(() -> {}))
+        .getUsage(RiskScope.ofBook(BOOK))
+        .worstCases()
+        .longAmount();
   }
 
   private OrderCheck reserveCheckedOrder(String orderId, long quantity, long price) {

@@ -150,6 +150,24 @@ class SpreadOrderTest extends BookFixture {
     assertNull(book.getRecord(OpenOrder.TABLE, ORDER_ID));
   }
 
+  @Test
+  void statementSettlesBustOfLegAfterLiveReportOfOrder() {
+    reserveOrder(ORDER_ID, 40, 1);
+    applySummary("1", 10, 30);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    applyReport(sale);
+    applyReport(purchase);
+    OrderReport bust = createBust(purchase);
+    applyReport(bust);
+    SourceState begun = reconciler.beginStatement(BOOK);
+    OrderReport status = createStatus("a", 10, 30);
+    applyReport(status);
+    reconciler.applyStatement(
+        BOOK, begun, createStatement(status, sale, purchase, bust, createBust(sale)));
+    assertWorstCases(30, 0, 30);
+  }
+
   static Stream<LimitChange> listExceededLimits() {
     return Stream.of(
         new LimitChange().setGrossLimit(839),

@@ -4,7 +4,9 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reserves quantities in the instruments of a spread's legs, as open orders at the mark. So they
@@ -48,6 +50,18 @@ final class LegReservations {
   /** Returns whether the order must stay open for a statement. */
   static boolean hasAmendments(Row<Legs> row) {
     return row.exists() && !row.get().amended().isEmpty();
+  }
+
+  static Set<String> listAmendedOrders(ProcessorContext context) {
+    Set<String> orderIds = new HashSet<>();
+    context.forEachRow(
+        TABLE,
+        row -> {
+          if (hasAmendments(row)) {
+            orderIds.add(row.getStringKey());
+          }
+        });
+    return orderIds;
   }
 
   static void clearAmendments(ProcessorContext context, CharSequence orderId) {

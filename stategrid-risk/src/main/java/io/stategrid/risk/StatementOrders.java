@@ -11,6 +11,7 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -82,13 +83,13 @@ final class StatementOrders {
         id -> StringKeys.isGatewayId(id) && BookSources.findOwner(names, id).isEmpty());
     if (!sourceName.isEmpty()) {
       Row<BookSource> source = context.getRow(BookSource.TABLE, sourceName);
+      Set<String> amendedIds = LegReservations.listAmendedOrders(context);
       context.forEachRow(
           OrderState.OPEN_TABLE,
           order -> {
             if ((!isCurrent(source, order)
                     || hasAcceptableDifference(order)
-                    || LegReservations.hasAmendments(
-                        context.getRow(LegReservations.TABLE, order.getStringKey())))
+                    || amendedIds.contains(order.getStringKey()))
                 && BookSources.findOwner(names, order.getStringKey()).equals(sourceName)) {
               orderIds.add(order.getStringKey());
             }

@@ -46,6 +46,11 @@ public record FxRate(
     return new FxRate(currency, rate, EXPIRED_TIME_MS);
   }
 
+  /** Returns whether this rate permits orders at {@code wallTimeMs}; 0 is the default age. */
+  public boolean isValid(long wallTimeMs, int maxMarkAgeSeconds) {
+    return Marks.isRateValid(wallTimeMs, timeMs, Marks.getMaxAgeSeconds(maxMarkAgeSeconds));
+  }
+
   public BigDecimal decodeRate() {
     return Instrument.decodeQuantity(rate, DECIMAL_PLACES);
   }

@@ -17,6 +17,7 @@ public final class Book {
   private final BitSet invalidMarkIndexes = new BitSet();
   private boolean hasOtherLimits;
   private @Nullable Long limit;
+  private boolean isLimitAmbiguous;
   private @Nullable BookState state;
   private boolean hasStateValues = true;
 
@@ -48,6 +49,17 @@ public final class Book {
 
   public void setLimit(long limit) {
     this.limit = limit;
+  }
+
+  /**
+   * Returns whether the limit is only on rows in a foreign currency, and no option says its own.
+   */
+  public boolean isLimitAmbiguous() {
+    return isLimitAmbiguous;
+  }
+
+  void setLimitAmbiguous(boolean isAmbiguous) {
+    isLimitAmbiguous = isAmbiguous;
   }
 
   /** Returns null if the file says nothing about it. */
@@ -93,7 +105,6 @@ public final class Book {
     return items.getLong(index * ITEM_LENGTH + 2);
   }
 
-  /** Returns whether the price only values the position, and permits no order. */
   /** Returns whether the exported book had a parent, limits or halts that no file can hold. */
   public boolean hasOtherLimits() {
     return hasOtherLimits;
@@ -103,6 +114,7 @@ public final class Book {
     hasOtherLimits = isPresent;
   }
 
+  /** Returns whether the price only values the position, and permits no order. */
   public boolean isMarkInvalid(int index) {
     return invalidMarkIndexes.get(index);
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class CurrencyCheck {
   private static final Set<String> CODES =
       Currency.availableCurrencies().map(Currency::getCurrencyCode).collect(Collectors.toSet());
+
+  /** ISO 4217 has no code for the yuan that is traded outside mainland China. */
+  private static final String OFFSHORE_YUAN = "CNH";
+
+  private static final Pattern OTHER_CODE = Pattern.compile("[A-Z]{3,5}");
   private static final Set<String> MINOR_UNITS =
       Set.of("GBp", "GBX", "GBx", "ZAc", "ZAC", "ILA", "ILa", "USc", "USX", "USd", "\u00a2");
 
@@ -34,7 +40,14 @@ final class CurrencyCheck {
 
   /** Returns whether {@code text} is an ISO 4217 code, in any letter case, or a currency symbol. */
   static boolean isCurrency(String text) {
-    return isSymbol(text) || CODES.contains(text.toUpperCase(Locale.ROOT));
+    return isSymbol(text)
+        || CODES.contains(text.toUpperCase(Locale.ROOT))
+        || text.equalsIgnoreCase(OFFSHORE_YUAN);
+  }
+
+  /** Returns whether the registry accepts {@code text} as a code, as it does USDT. */
+  static boolean isValidCode(String text) {
+    return OTHER_CODE.matcher(text).matches();
   }
 
   /** Returns whether {@code text} names the hundredth of a currency, as some exchanges quote. */
@@ -118,6 +131,9 @@ final class CurrencyCheck {
 
   /** Returns whether {@code symbol} is written for {@code code}, in English or in its country. */
   private static boolean isSymbolOf(String symbol, String code) {
+    if (code.equals(OFFSHORE_YUAN)) {
+      return isSymbolOf(symbol, "CNY");
+    }
     if (!isSymbol(symbol) || !CODES.contains(code)) {
       return false;
     }

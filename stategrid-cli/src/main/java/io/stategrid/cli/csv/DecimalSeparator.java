@@ -19,8 +19,7 @@ public enum DecimalSeparator {
   private final char separator;
   private final Pattern groupedNumber;
 
-  /** With a negative exponent, dropped digits show up as too many decimal places. */
-  private final Pattern smallNumber;
+  private final Pattern scientificNumber;
 
   DecimalSeparator(char separator, char groupSeparator) {
     this.separator = separator;
@@ -28,7 +27,8 @@ public enum DecimalSeparator {
         Pattern.compile(
             "[-+]?[1-9]\\d{0,2}(?:[%c\\h'\u2019]\\d{3}){1,6}(?:[%c]\\d*)?"
                 .formatted(groupSeparator, separator));
-    smallNumber = Pattern.compile("[-+]?\\d(?:[%c]\\d+)?[eE]-0?[1-9]".formatted(separator));
+    scientificNumber =
+        Pattern.compile("[-+]?\\d(?:[%c]\\d+)?[eE][-+]?0?\\d{1,2}".formatted(separator));
   }
 
   /** Returns whether {@code text} is a number in this notation. */
@@ -59,8 +59,13 @@ public enum DecimalSeparator {
       number = CURRENCY.matcher(number).replaceFirst("");
       number = ACCOUNTING_NEGATIVE.matcher(number).replaceFirst("-$1$2");
     }
-    if (isPlainNumber(number) || smallNumber.matcher(number).matches()) {
+    if (isPlainNumber(number)) {
       return number.replace(separator, '.');
+    }
+    if (scientificNumber.matcher(number).matches()) {
+      // A mantissa that ends before the units digit may have lost digits.
+      String plain = number.replace(separator, '.');
+      return new BigDecimal(plain).scale() >= 0 ? plain : null;
     }
     if (!groupedNumber.matcher(number).matches()) {
       return null;

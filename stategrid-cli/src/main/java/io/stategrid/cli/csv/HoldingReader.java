@@ -26,6 +26,8 @@ final class HoldingReader {
   /** A lot size or a factor may be no multiplier, so only a market value can confirm it. */
   private static final Pattern MULTIPLIER_TITLE = Pattern.compile("(?i).*multiplier|point.?value");
 
+  private static final Pattern POINT_VALUE_TITLE = Pattern.compile("(?i)point.?value");
+
   private static final BigDecimal MINOR_UNIT_MULTIPLIER = new BigDecimal("0.01");
 
   private static final String NAMES_REMEDY =
@@ -42,6 +44,7 @@ final class HoldingReader {
   private final List<ColumnTitle> valueTitles;
   private final boolean isMultiplierMapped;
   private final boolean isExport;
+  private final SubtotalCheck subtotalCheck;
   private final Map<String, Instrument> instrumentsByName = new HashMap<>();
   private BigDecimal marketValueSum = BigDecimal.ZERO;
   private boolean hasAllMarketValues = true;
@@ -66,6 +69,11 @@ final class HoldingReader {
     valueTitles = layout.getTitles(Column.MARKET_VALUE);
     isMultiplierMapped = format.isMapped(Column.MULTIPLIER);
     isExport = layout.hasColumn(Column.PRICE_DECIMAL_PLACES);
+    subtotalCheck = new SubtotalCheck(fields);
+  }
+
+  SubtotalCheck getSubtotalCheck() {
+    return subtotalCheck;
   }
 
   /** Returns the sum in the base currency, or null unless every position has a market value. */
@@ -91,7 +99,7 @@ final class HoldingReader {
   }
 
   /** {@code statedCurrency} is the result of {@link RowCurrencies#readCurrency}. */
-  Holding readHolding(CsvRecord record, @Nullable String statedCurrency) {
+  Holding readHolding(CsvRecord record, long book, @Nullable String statedCurrency) {
     String text = fields.readText(record, Column.INSTRUMENT);
     Instrument earlier =
         isExport && fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES)
@@ -117,8 +125,13 @@ final class HoldingReader {
         derivesValues && fields.isEmpty(record, Column.MARK_PRICE)
             ? null
             : fields.readDecimal(record, Column.MARK_PRICE);
-    if (derivesValues && value != null && quantity.signum() == 0 && value.signum() != 0) {
-      quantity = value;
+    if (derivesValues && value != null) {
+      subtotalCheck.addRow(record, book, quantity, price != null && price.signum() != 0, value);
+    }
+    boolean isCash =
+        derivesValues && value != null && quantity.signum() == 0 && value.signum() != 0;
+    if (isCash) {
+      quantity = Objects.requireNonNull(value);
       price = BigDecimal.ONE;
     }
     MarketValue marketValue =
@@ -134,18 +147,11 @@ final class HoldingReader {
     }
     boolean isUnvalued = name == null && quantity.signum() == 0;
     BigDecimal rate = isUnvalued ? BigDecimal.ONE : currencies.readRate(record, currency);
-    BigDecimal multiplier = isUnvalued ? null : readMultiplier(record, name, evidence != null);
-    check.checkLabels(
-        record,
-        quantity,
-        multiplier != null || evidence != null || (name != null && defined != null));
-    if (multiplier == null && evidence == null && defined != null) {
-      checkPriceUnit(record, defined);
-    }
-    if (multiplier == null) {
-      multiplier =
-          defined != null ? defined.multiplier() : deriveMultiplier(record, evidence, rate);
-    }
+    check.checkLabels(record, quantity);
+    BigDecimal multiplier =
+        isUnvalued
+            ? BigDecimal.ONE
+            : findMultiplier(record, name, name == null ? null : defined, evidence, rate);
     Instrument instrument =
         name == null
             ? Objects.requireNonNull(earlier)
@@ -170,6 +176,80 @@ final class HoldingReader {
             Objects.requireNonNull(price),
             instrument.priceDecimalPlaces(),
             name));
+  }
+
+  /** Returns the value of a quantity of 1 at a price of 1, in whole units of the currency. */
+  private BigDecimal findMultiplier(
+      CsvRecord record,
+      @Nullable String name,
+      @Nullable Instrument defined,
+      @Nullable MarketValue value,
+      BigDecimal rate) {
+    boolean hasMinorUnit = currencies.hasMinorUnit(record);
+    if (hasMinorUnit && name == null) {
+      throw new IllegalArgumentException(
+          "the price is in hundredths of a currency; " + NAMES_REMEDY);
+    }
+    BigDecimal priceUnit = hasMinorUnit ? MINOR_UNIT_MULTIPLIER : BigDecimal.ONE;
+    BigDecimal stated = readMultiplier(record, name, value != null);
+    if (stated != null) {
+      return hasMinorUnit
+          ? convertMultiplier(record, Objects.requireNonNull(name), stated, defined, value, rate)
+          : stated;
+    }
+    if (defined == null) {
+      return deriveMultiplier(record, name != null, priceUnit, value, rate);
+    }
+    if (hasMinorUnit && !matchesValue(value, defined.multiplier(), rate)) {
+      return priceUnit; // Other terms may be those of prices in whole units.
+    }
+    if (value == null) {
+      checkPriceUnit(record, defined);
+    }
+    return defined.multiplier();
+  }
+
+  /**
+   * Beside a price in cents, a contract's size is divided by 100, but a point value may be in
+   * dollars.
+   */
+  private BigDecimal convertMultiplier(
+      CsvRecord record,
+      String name,
+      BigDecimal stated,
+      @Nullable Instrument defined,
+      @Nullable MarketValue value,
+      BigDecimal rate) {
+    BigDecimal converted = stated.movePointLeft(2);
+    ColumnTitle title = findTitle(record, multiplierTitles);
+    if (title == null
+        || format.multipliersByName.containsKey(name)
+        || !POINT_VALUE_TITLE.matcher(title.text()).matches()
+        || (stated.compareTo(BigDecimal.ONE) == 0 && check.findScaledProduct(record) == null)) {
+      return converted;
+    }
+    List<BigDecimal> readings =
+        Stream.of(stated, converted)
+            .filter(reading ->
+                defined != null
+                    ? defined.multiplier().compareTo(reading) == 0
+                    : matchesValue(value, reading, rate))
+            .toList();
+    if (readings.size() != 1) {
+      throw fields.createError(
+          record,
+          title,
+          "is beside a price in hundredths, so it may be in either unit; pass the contract's size as --multiplier %s=N"
+              .formatted(FieldReader.quoteText(name)));
+    }
+    return readings.getFirst();
+  }
+
+  private static boolean matchesValue(
+      @Nullable MarketValue value, BigDecimal multiplier, BigDecimal rate) {
+    return value != null
+        && value.value().signum() != 0
+        && (value.matches(multiplier) || value.matches(multiplier.multiply(rate)));
   }
 
   /**
@@ -227,39 +307,79 @@ final class HoldingReader {
     if (name != null && !format.multipliersByName.isEmpty()) {
       multiplier = format.multipliersByName.getOrDefault(name, multiplier);
     }
-    if (!currencies.hasMinorUnit(record)) {
-      return multiplier;
-    }
-    if (name == null) {
-      throw new IllegalArgumentException(
-          "the price is in hundredths of a currency; " + NAMES_REMEDY);
-    }
-    return Objects.requireNonNullElse(multiplier, BigDecimal.ONE).movePointLeft(2);
+    return multiplier;
   }
 
-  /** A multiplier is permanent, so a row that cannot show it is refused unless it is a share. */
+  /**
+   * A multiplier is permanent, so only a share or a row without a type gets {@code priceUnit}
+   * unless its market value shows one.
+   */
   private BigDecimal deriveMultiplier(
-      CsvRecord record, @Nullable MarketValue value, BigDecimal rate) {
-    if (!format.derivesMultipliers || value == null) {
-      return BigDecimal.ONE;
+      CsvRecord record,
+      boolean isNamed,
+      BigDecimal priceUnit,
+      @Nullable MarketValue value,
+      BigDecimal rate) {
+    ColumnTitle scaledProduct = check.findScaledProduct(record);
+    boolean derivesMultiplier = format.derivesMultipliers && isNamed && value != null;
+    boolean isShare = scaledProduct == null && check.isUnscaledProduct(record);
+    boolean replacesPrice =
+        format.derivesPrices
+            && isNamed
+            && value != null
+            && value.value().signum() != 0
+            && !matchesValue(value, priceUnit, rate);
+    if (!derivesMultiplier
+        && (scaledProduct == null ? isShare || !replacesPrice : !isNamed && value != null)) {
+      return priceUnit;
     }
-    // With a rate, any other ratio could be that of a value in the other currency.
-    BigDecimal multiplier =
+    BigDecimal shown = value == null ? null : findShownMultiplier(value, rate);
+    if (shown == null && value != null && format.derivesPrices) {
+      shown = value.estimateMultiplier();
+    }
+    if (shown != null && (derivesMultiplier || shown.compareTo(priceUnit) == 0)) {
+      return shown;
+    }
+    if (scaledProduct != null && !derivesMultiplier) {
+      throw fields.createIgnorableError(
+          record,
+          scaledProduct,
+          "may not be worth quantity times price; %s, or pass --multiplier"
+              .formatted(
+                  shown == null
+                      ? "add a market_value column that confirms it"
+                      : "pass --derive-multipliers"));
+    }
+    boolean mayBeForeignShare =
+        scaledProduct == null
+            && shown == null
+            && replacesPrice
+            && Objects.requireNonNull(value).mayHaveForeignPrice(priceUnit);
+    if (!isShare && !mayBeForeignShare) {
+      throw new IllegalArgumentException(
+          "the market value shows %s; pass --multiplier %s=N"
+              .formatted(
+                  shown == null
+                      ? "no multiplier"
+                      : "the multiplier "
+                          + shown.toPlainString()
+                          + ", which needs --derive-multipliers",
+                  FieldReader.quoteText(layout.getField(record, Column.INSTRUMENT))));
+    }
+    return priceUnit;
+  }
+
+  /** With a rate, any ratio but a power of ten could be that of a value in the other currency. */
+  private static @Nullable BigDecimal findShownMultiplier(MarketValue value, BigDecimal rate) {
+    List<BigDecimal> multipliers =
         Stream.of(rate, BigDecimal.ONE)
             .map(value::findMultiplier)
             .filter(Objects::nonNull)
             .filter(ratio -> rate.compareTo(BigDecimal.ONE) == 0 || MarketValue.isPowerOfTen(ratio))
-            .findFirst()
-            .orElse(null);
-    if (multiplier == null && format.derivesPrices && value.value().signum() != 0) {
-      return value.estimateMultiplier();
-    }
-    if (multiplier == null && !check.isUnscaledProduct(record)) {
-      throw new IllegalArgumentException(
-          "the market value shows no multiplier; pass --multiplier %s=N"
-              .formatted(FieldReader.quoteText(layout.getField(record, Column.INSTRUMENT))));
-    }
-    return Objects.requireNonNullElse(multiplier, BigDecimal.ONE);
+            .map(BigDecimal::stripTrailingZeros)
+            .distinct()
+            .toList();
+    return multipliers.size() == 1 ? multipliers.getFirst() : null;
   }
 
   private Instrument defineInstrument(

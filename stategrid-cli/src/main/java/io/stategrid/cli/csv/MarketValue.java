@@ -6,7 +6,6 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,13 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   private static final List<BigDecimal> COMMON_MULTIPLIERS =
       List.of(BigDecimal.ONE, new BigDecimal(100), new BigDecimal("0.01"));
 
+  /** No currency is worth that many dollars, euros or pounds. */
+  private static final BigDecimal MAX_FX_RATE = new BigDecimal(4);
+
   private static final int MAX_MULTIPLIER_PRECISION = 3;
+
+  /** A row that also matches a ratio with this relative error is too coarse to show it. */
+  private static final BigDecimal MAX_MULTIPLIER_ERROR = new BigDecimal("0.02");
 
   /** A gross value has no sign. A negative one beside a positive quantity reveals a short. */
   MarketValue {
@@ -61,33 +66,64 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
   }
 
   /**
-   * Returns a power of ten or a short whole number that matches at {@code rate}, or null. Any other
-   * ratio is more likely an FX rate.
+   * Returns the power of ten or short whole number that the value shows at {@code rate}, or null if
+   * none or several do. Any other ratio is more likely an FX rate.
    */
   @Nullable BigDecimal findMultiplier(BigDecimal rate) {
-    BigDecimal unscaledValue = quantity.multiply(price).multiply(rate);
     if (value.signum() == 0) {
       return null;
     }
-    return Stream.concat(
-            COMMON_MULTIPLIERS.stream(),
-            IntStream.rangeClosed(1, unscaledValue.signum() == 0 ? 0 : MAX_MULTIPLIER_PRECISION)
-                .mapToObj(precision ->
-                    value.divide(unscaledValue, new MathContext(precision)).stripTrailingZeros())
-                .filter(ratio -> ratio.scale() <= 0 || isPowerOfTen(ratio)))
-        .filter(multiplier -> multiplier.signum() > 0 && matches(multiplier.multiply(rate)))
+    List<BigDecimal> common =
+        COMMON_MULTIPLIERS.stream()
+            .filter(multiplier -> matches(multiplier.multiply(rate)))
+            .toList();
+    BigDecimal unscaledValue = quantity.multiply(price).multiply(rate);
+    List<BigDecimal> ratios =
+        IntStream.rangeClosed(1, unscaledValue.signum() == 0 ? 0 : MAX_MULTIPLIER_PRECISION)
+            .mapToObj(precision ->
+                value.divide(unscaledValue, new MathContext(precision)).stripTrailingZeros())
+            .filter(ratio -> ratio.signum() > 0 && (ratio.scale() <= 0 || isPowerOfTen(ratio)))
+            .toList();
+    for (BigDecimal ratio : ratios) {
+      if (computeDifference(price, ratio.multiply(rate)).signum() == 0) {
+        return common.isEmpty()
+                || common.stream().anyMatch(multiplier -> multiplier.compareTo(ratio) == 0)
+            ? ratio
+            : null;
+      }
+    }
+    if (!common.isEmpty()) {
+      return common.size() == 1 ? common.getFirst() : null;
+    }
+    return ratios.stream()
+        .filter(ratio ->
+            matches(ratio.multiply(rate))
+                && (isPowerOfTen(ratio) || isPrecise(ratio.multiply(rate))))
         .findFirst()
         .orElse(null);
   }
 
-  /** Returns a common multiplier that explains the value apart from accrued interest, or else 1. */
-  BigDecimal estimateMultiplier() {
+  private boolean isPrecise(BigDecimal factor) {
+    BigDecimal error = factor.multiply(MAX_MULTIPLIER_ERROR);
+    return !matches(factor.add(error)) && !matches(factor.subtract(error));
+  }
+
+  /** Returns a common multiplier that explains the value apart from accrued interest, or null. */
+  @Nullable BigDecimal estimateMultiplier() {
     return COMMON_MULTIPLIERS.stream()
         .filter(multiplier ->
             computeDifference(price, multiplier).compareTo(value.abs().multiply(MAX_ACCRUAL_RATIO))
                 < 0)
         .findFirst()
-        .orElse(BigDecimal.ONE);
+        .orElse(null);
+  }
+
+  /** Returns whether an FX rate could explain the value at {@code factor}. */
+  boolean mayHaveForeignPrice(BigDecimal factor) {
+    return value
+            .abs()
+            .compareTo(quantity.multiply(price).multiply(factor).multiply(MAX_FX_RATE).abs())
+        < 0;
   }
 
   static boolean isPowerOfTen(BigDecimal number) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a row's side, labels and unknown columns. Each method throws an {@link
@@ -97,8 +98,8 @@ final class PositionCheck {
     return LONG_SIDES.contains(side);
   }
 
-  /** {@code hasValueEvidence} is whether the multiplier is stated, confirmed or registered. */
-  void checkLabels(CsvRecord record, BigDecimal quantity, boolean hasValueEvidence) {
+  /** Throws if a label says that a positive quantity is short. */
+  void checkLabels(CsvRecord record, BigDecimal quantity) {
     for (ColumnTitle title : checkedTitles) {
       if (quantity.signum() == 0
           || (title.column() != Column.PRODUCT_TYPE && title.column() != Column.DESCRIPTION)) {
@@ -114,18 +115,20 @@ final class PositionCheck {
                 + quantity
                 + "; if it is the side, name it with --column side=TITLE");
       }
-      if (title.column() == Column.PRODUCT_TYPE
-          && !hasValueEvidence
-          && !isShort
-          && !text.isEmpty()
+    }
+  }
+
+  /** Returns the column that names another product than a share, a fund or cash, or null. */
+  @Nullable ColumnTitle findScaledProduct(CsvRecord record) {
+    for (ColumnTitle title : checkedTitles) {
+      String text = title.column() == Column.PRODUCT_TYPE ? CsvLayout.getField(record, title) : "";
+      if (!FieldReader.lacksFigure(text)
+          && !SHORT_LABEL.matcher(text).matches()
           && !UNSCALED_PRODUCT.matcher(text).matches()) {
-        throw fields.createIgnorableError(
-            record,
-            title,
-            "may not be worth quantity times price; add a market_value column that confirms it, or"
-                + " pass --multiplier");
+        return title;
       }
     }
+    return null;
   }
 
   /** Returns whether the row says that it is a share, a fund or cash. */

@@ -47,9 +47,6 @@ public final class PositionReader {
   private @Nullable CsvRecord lastRecord;
   private long rowCount;
 
-  /** Such a row is valid only with a base currency, which the cluster may have. */
-  private boolean hasMinorUnit;
-
   private PositionReader(CsvLayout layout, PositionFormat format, KnownNames known)
       throws IOException {
     this.layout = layout;
@@ -83,7 +80,9 @@ public final class PositionReader {
           try {
             return reader.readRecords();
           } catch (IllegalArgumentException e) {
-            throw reader.holdings.hasNames() || reader.hasMinorUnit ? new NamedFileException(e) : e;
+            throw reader.holdings.hasNames() || reader.rowCurrencies.needsBaseCurrency()
+                ? new NamedFileException(e)
+                : e;
           }
         });
   }
@@ -137,6 +136,8 @@ public final class PositionReader {
     }
     books.values().forEach(this::checkStateHasLimit);
     holdings.checkOptions();
+    rowCurrencies.checkRates();
+    holdings.getSubtotalCheck().checkRows(errors);
     // A file with ids alone sets no base currency, as none is needed to value it.
     names.setCurrencies(
         names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());
@@ -169,10 +170,12 @@ public final class PositionReader {
     BookEntry entry = readBook(record);
     checkFieldCount(record);
     positionCheck.checkRow(record);
-    hasMinorUnit |= rowCurrencies.hasMinorUnit(record);
     String currency = rowCurrencies.readCurrency(record);
     boolean hasLimit = !fields.isEmpty(record, Column.LIMIT);
     if (hasLimit) {
+      entry.book.setLimitAmbiguous(
+          rowCurrencies.mayHaveForeignLimit(currency)
+              && (entry.limitLine == 0 || entry.book.isLimitAmbiguous()));
       readLimit(record, entry);
     }
     if (!stateColumns.isEmpty()) {
@@ -280,7 +283,7 @@ public final class PositionReader {
   }
 
   private void readPosition(CsvRecord record, BookEntry entry, @Nullable String currency) {
-    HoldingReader.Holding holding = holdings.readHolding(record, currency);
+    HoldingReader.Holding holding = holdings.readHolding(record, entry.book.getId(), currency);
     long instrument = holding.instrument().id();
     long firstLine =
         entry.linesByInstrument.putIfAbsent(instrument, record.getStartingLineNumber());

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * one.
  */
 final class RowCurrencies {
+  /** One unit of each has long been worth between half and twice one unit of each other. */
+  private static final Set<String> CODES_NEAR_PARITY =
+      Set.of("USD", "EUR", "GBP", "CHF", "CAD", "AUD", "NZD", "SGD");
+
   private final CsvLayout layout;
   private final FieldReader fields;
   private final CurrencyCheck currencies;
@@ -25,6 +31,11 @@ final class RowCurrencies {
   private final List<ColumnTitle> rateTitles;
   private final boolean isRateMapped;
   private final Map<String, FxRate> optionRates = new HashMap<>();
+
+  /** The currencies whose rate the rows state only beside a price in hundredths. */
+  private final Set<String> minorRateCurrencies = new TreeSet<>();
+
+  private boolean needsBaseCurrency;
 
   /** What the option or the column says; empty without either. */
   private String declaredBase = "";
@@ -50,9 +61,61 @@ final class RowCurrencies {
     if (format.baseCurrency != null) {
       declareBase(format.baseCurrency, "of --base-currency");
     }
-    format.ratesByCurrency.forEach((code, rate) ->
-        optionRates.put(
-            code.toUpperCase(Locale.ROOT), FxRate.of(code.toUpperCase(Locale.ROOT), rate)));
+    format.ratesByCurrency.forEach(this::addOptionRate);
+  }
+
+  private void addOptionRate(String text, BigDecimal rate) {
+    if (CurrencyCheck.isMinorUnit(text)) {
+      throw new IllegalArgumentException(
+          "--fx-rate %s=%s names a hundredth of a currency; pass the value of 1 %s, as --fx-rate %3$s=RATE"
+              .formatted(text, rate.toPlainString(), CurrencyCheck.findCode(text)));
+    }
+    String code = text.toUpperCase(Locale.ROOT);
+    if (optionRates.put(code, FxRate.of(code, rate)) != null) {
+      throw new IllegalArgumentException("--fx-rate names currency=" + code + " twice");
+    }
+  }
+
+  /** Returns whether a row is valid only with a base currency, which the cluster may have. */
+  boolean needsBaseCurrency() {
+    return needsBaseCurrency;
+  }
+
+  /** Throws if an option's rate values no row, or if a stated rate may be that of a hundredth. */
+  void checkRates() {
+    optionRates.forEach((code, rate) -> {
+      boolean isBaseRate = code.equals(getBase()) && rate.rate() == FxRate.BASE.rate();
+      if (!isBaseRate && !names.getRatesByCurrency().containsKey(code)) {
+        throw new IllegalArgumentException(
+            "--fx-rate names currency=%s, which is the foreign currency of no row".formatted(code));
+      }
+    });
+    minorRateCurrencies.forEach(this::checkMinorRate);
+  }
+
+  /** The two readings differ by a factor of 100, so an approximate rate tells them apart. */
+  private void checkMinorRate(String currency) {
+    FxRate rate = Objects.requireNonNull(names.getRatesByCurrency().get(currency));
+    FxRate reference = known.ratesByCurrency().get(currency);
+    if (reference == null && CODES_NEAR_PARITY.containsAll(List.of(currency, getBase()))) {
+      reference = FxRate.BASE;
+    }
+    if (reference == null
+        || rate.rate() < reference.rate() / 10
+        || rate.rate() / 10 > reference.rate()) {
+      throw new IllegalArgumentException(
+          "fx_rate=%s is beside prices in hundredths of %s, so it may be the value of a hundredth; pass the value of 1 %2$s, as --fx-rate %2$s=RATE"
+              .formatted(rate.decodeRate(), currency));
+    }
+  }
+
+  private String getBase() {
+    return declaredBase.isEmpty() ? known.baseCurrency() : declaredBase;
+  }
+
+  /** Returns whether the row's limit may be in its foreign currency, for all that the file says. */
+  boolean mayHaveForeignLimit(@Nullable String rowCurrency) {
+    return declaredBase.isEmpty() && rowCurrency != null && !rowCurrency.isEmpty();
   }
 
   String getDeclaredBase() {
@@ -69,23 +132,23 @@ final class RowCurrencies {
           layout.getField(record, Column.BASE_CURRENCY),
           "on line " + record.getStartingLineNumber());
     }
-    String base = declaredBase.isEmpty() ? known.baseCurrency() : declaredBase;
-    // Unless the base currency is declared, a limit may be in its row's currency.
-    boolean mayBeForeign =
-        !base.isEmpty()
-            && !fields.isEmpty(record, Column.INSTRUMENT)
-            && (!declaredBase.isEmpty() || fields.isEmpty(record, Column.LIMIT));
+    String base = getBase();
+    boolean mayBeForeign = !base.isEmpty() && !fields.isEmpty(record, Column.INSTRUMENT);
     String currency = null;
     for (ColumnTitle title : currencyTitles) {
       String text = CsvLayout.getField(record, title);
       if (text.isEmpty()) {
         continue;
       }
-      if (!CurrencyCheck.isCurrency(text) && !CurrencyCheck.isMinorUnit(text)) {
-        throw fields.createIgnorableError(
-            record, title, "is not a currency's ISO 4217 code or symbol");
+      boolean isMinorUnit = isMinorUnit(record, text);
+      if (!CurrencyCheck.isCurrency(text) && !isMinorUnit) {
+        checkOtherCode(record, title, text);
       }
-      String code = mayBeForeign ? CurrencyCheck.findCode(text) : null;
+      needsBaseCurrency |= isMinorUnit;
+      String code =
+          !mayBeForeign
+              ? null
+              : isMinorUnit || CurrencyCheck.isCurrency(text) ? CurrencyCheck.findCode(text) : text;
       if (code == null) {
         currencies.addCurrency(text, record.getStartingLineNumber());
       }
@@ -99,11 +162,34 @@ final class RowCurrencies {
     return currency;
   }
 
+  /** An unknown code may be a hundredth, so it counts only as the base currency or with a rate. */
+  private void checkOtherCode(CsvRecord record, ColumnTitle title, String text) {
+    if (!CurrencyCheck.isValidCode(text)) {
+      throw fields.createIgnorableError(
+          record, title, "is not a currency's ISO 4217 code or symbol");
+    }
+    needsBaseCurrency = true;
+    if (getBase().isEmpty()) {
+      throw fields.createError(
+          record,
+          title,
+          "is not a currency's ISO 4217 code or symbol; if it is a currency, pass --base-currency");
+    }
+  }
+
+  /** An export has the registry's codes, in which GBX is a currency with its own rate. */
+  private boolean isMinorUnit(CsvRecord record, String text) {
+    return CurrencyCheck.isMinorUnit(text)
+        && !(CurrencyCheck.isValidCode(text)
+            && layout.hasColumn(Column.FILE_QUANTITY)
+            && !fields.isEmpty(record, Column.PRICE_DECIMAL_PLACES));
+  }
+
   /** Returns whether the row's price is in hundredths of its currency. */
   boolean hasMinorUnit(CsvRecord record) {
     return !currencyTitles.isEmpty()
         && currencyTitles.stream()
-            .anyMatch(title -> CurrencyCheck.isMinorUnit(CsvLayout.getField(record, title)));
+            .anyMatch(title -> isMinorUnit(record, CsvLayout.getField(record, title)));
   }
 
   /**
@@ -150,6 +236,13 @@ final class RowCurrencies {
           "the rate=%s of currency=%s differs from the %s of an earlier line; pass --fx-rate %2$s=RATE"
               .formatted(rate.decodeRate(), currency, earlier.decodeRate()));
     }
+    if (rate != null && !optionRates.containsKey(currency)) {
+      if (!hasMinorUnit(record)) {
+        minorRateCurrencies.remove(currency);
+      } else if (earlier == null) {
+        minorRateCurrencies.add(currency);
+      }
+    }
     if (earlier == null) {
       earlier = rate != null ? rate : known.ratesByCurrency().get(currency);
       if (earlier == null) {
@@ -163,9 +256,12 @@ final class RowCurrencies {
 
   private void declareBase(String text, String origin) {
     if (!text.equalsIgnoreCase(declaredBase)) {
-      if (text.length() == 1 || !CurrencyCheck.isCurrency(text)) {
+      if (text.length() == 1
+          || !(CurrencyCheck.isCurrency(text) || CurrencyCheck.isValidCode(text))) {
         throw new IllegalArgumentException(
-            "the base currency " + FieldReader.quoteText(text) + " must be an ISO 4217 code");
+            "the base currency "
+                + FieldReader.quoteText(text)
+                + " must be an ISO 4217 code, or 3 to 5 capital letters");
       }
       currencies.addCurrency(text, origin);
       declaredBase = text.toUpperCase(Locale.ROOT);

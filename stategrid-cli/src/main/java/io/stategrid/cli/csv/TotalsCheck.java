@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class TotalsCheck {
   private static final Pattern LABEL = Pattern.compile("(?i)(?:(?:grand )?totals?|sum):?");
 
+  private static final Pattern ACCOUNT_LABEL =
+      Pattern.compile("(?i)(?:account|portfolio) totals?:?");
+
   private final CsvLayout layout;
   private final FieldReader fields;
   private final List<ColumnTitle> summedTitles;
@@ -90,13 +93,13 @@ final class TotalsCheck {
       return true;
     }
     // A position has a price, and TOTAL and SUM are tickers too.
-    if (!fields.isEmpty(record, Column.MARK_PRICE) || !layout.hasColumn(Column.QUANTITY)) {
+    if (!fields.lacksFigure(record, Column.MARK_PRICE) || !layout.hasColumn(Column.QUANTITY)) {
       return false;
     }
     return record.getFields().stream()
-        .filter(text -> !text.isBlank())
+        .filter(text -> !FieldReader.lacksFigure(text.strip()))
         .findFirst()
-        .filter(text -> isLabel(text.strip()) && !text.equals("SUM"))
+        .filter(text -> isAnyLabel(text.strip()) && !text.equals("SUM"))
         .isPresent();
   }
 
@@ -108,7 +111,11 @@ final class TotalsCheck {
 
   private static boolean hasFigure(CsvRecord record, ColumnTitle title) {
     String text = CsvLayout.getField(record, title);
-    return !text.isEmpty() && !isLabel(text);
+    return !FieldReader.lacksFigure(text) && !isAnyLabel(text);
+  }
+
+  private static boolean isAnyLabel(String text) {
+    return isLabel(text) || ACCOUNT_LABEL.matcher(text).matches();
   }
 
   private void addToSums(CsvRecord record) {

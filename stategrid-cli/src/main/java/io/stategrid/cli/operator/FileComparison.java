@@ -69,6 +69,8 @@ final class FileComparison {
   private final List<Book> unlistedBooks = new ArrayList<>();
   private final Set<Long> omittedBookIds = new TreeSet<>();
   private final Set<Long> booksWithOrders = new TreeSet<>();
+  private final Set<String> expiredCurrencies = new TreeSet<>();
+  private final Set<Long> booksWithExpiredRates = new TreeSet<>();
   private long openOrderCount;
   private long missingPositionCount;
   private long differenceCount;
@@ -237,7 +239,13 @@ final class FileComparison {
     if (!hasObstacles()) {
       printCount(
           missingLimitCount, "%d books have no limit, and reject every reservation.%n", output);
-
+      if (!expiredCurrencies.isEmpty()) {
+        output.printf(
+            "The cluster's FX rates of %s have expired in the books %s, which refuse orders in"
+                + " those currencies until a publisher sends a rate. To set one, repeat the import"
+                + " with --fx-rate CODE=RATE.%n",
+            expiredCurrencies, formatNames(registry, booksWithExpiredRates));
+      }
       if (openOrderCount > 0) {
         output.printf(
             "%d open orders stay reserved in the books %s. To close those that have ended, see"
@@ -289,6 +297,12 @@ final class FileComparison {
   private void compareBook(Book book, StoredBook stored) {
     BookLimit storedLimit = stored.limit;
     Long limit = book.getLimit();
+    if (book.isLimitAmbiguous()
+        && (storedLimit == null || !Objects.equals(limit, storedLimit.limit()))) {
+      throw new IllegalArgumentException(
+          "book=%s has a new limit on a row in a foreign currency, so it may be in either. If it is in the base currency, pass --base-currency %s. Nothing was loaded"
+              .formatted(names.formatBook(book.getId()), registry.getBaseCurrency()));
+    }
     missingLimitCount += limit == null && storedLimit == null ? 1 : 0;
     if (limit != null && storedLimit != null && limit != storedLimit.limit()) {
       correctedLimitsByBook.put(book.getId(), limit);
@@ -312,6 +326,7 @@ final class FileComparison {
       stateDifferenceCount += differenceCount - previousCount;
     }
     for (int index = 0; index < book.getPositionCount(); index++) {
+      checkRateAge(book, index, storedLimit == null ? 0 : storedLimit.maxMarkAgeSeconds());
       Position position = stored.positionsByInstrument.remove(book.getInstrument(index));
       // A fill that creates a position gives it only its own price.
       if (position == null
@@ -338,6 +353,18 @@ final class FileComparison {
                       position.quantity(), Firm.getQuantityDecimalPlaces(instrument)));
             }
           });
+    }
+  }
+
+  private void checkRateAge(Book book, int index, int maxMarkAgeSeconds) {
+    long instrument = book.getInstrument(index);
+    FxRate rate =
+        Firm.hasTerms(instrument)
+            ? names.getRatesByCurrency().get(names.getInstrument(instrument).currency())
+            : null;
+    if (rate != null && !rate.isValid(System.currentTimeMillis(), maxMarkAgeSeconds)) {
+      expiredCurrencies.add(rate.currency());
+      booksWithExpiredRates.add(book.getId());
     }
   }
 

@@ -47,6 +47,18 @@ class RealFileTest {
           @;08123456,000001,1,2;08123456,0001,1,3;8123456,1,1,4;40817810099910004312,1,1,5||08123456 000001 1 2.0000 2.0000;08123456 0001 1 3.0000 3.0000;8123456 1 1 4.0000 4.0000;40817810099910004312 1 1 5.0000 5.0000
           instrument,qty,mark;7,1,2|--book=007|007 7 1 2.0000 2.0000
           @;1, -XYZ270115C50,1,2;1,''-A,1,3||1 -XYZ270115C50 1 2.0000 2.0000;1 '-A 1 3.0000 3.0000
+          @,Ccy,fx_rate;1,VOD,100,72.5,GBX,1.25|--base-currency=USD|1 VOD 100 72.5000 90.6250
+          @,Ccy,fx_rate;1,VOD,100,72.5,GBX,190;1,BP,1,4,GBP,190|--base-currency=JPY|1 VOD 100 72.5000 13775.0000;1 BP 1 4.0000 760.0000
+          @,Ccy,Type;1,CORN,10,450.25,USd,Future|--base-currency=USD;--multiplier=CORN=5000|1 CORN 10 450.2500 225125.0000
+          @,Ccy,Type,MV;1,CORN,10,450.25,USd,Future,225125|--base-currency=USD;--derive-multipliers;--derive-prices|1 CORN 10 450.2500 225125.0000
+          @,Ccy,Point Value,MV;1,CORN,10,450.25,USd,50,225125|--base-currency=USD|1 CORN 10 450.2500 225125.0000
+          @,MV,Type;1,CALL,1,0.01,1,OPT;2,CALL,1,2,200,OPT|--derive-multipliers|1 CALL 1 0.0100 1.0000;2 CALL 1 2.0000 200.0000
+          Symbol,Qty,Price,MV;A,100,80,8000;Cash,--,--,8000;Account Total,--,--,16000|--book=F;--column=instrument=1;--dash-is-zero;--derive-prices|F A 100 80.0000 8000.0000;F Cash 8000 1.0000 8000.0000
+          book,instrument,qty,MV;1,A,1,10;1,B,2,20;1,C,3,30;1,Total Market Fund,1,5|--derive-prices|1 A 1 10.0000 10.0000;1 B 2 10.0000 20.0000;1 C 3 10.0000 30.0000;1 Total Market Fund 1 5.0000 5.0000
+          @,Ccy;1,A,10,¥10,CNH;1,B,1,2,USDT|--base-currency=USD;--fx-rate=cnh=0.14;--fx-rate=USDT=0.99|1 A 10 10.0000 14.0000;1 B 1 2.0000 1.9800
+          @,Ccy;1,A,1,2,USDT|--base-currency=USDT|1 A 1 2.0000 2.0000
+          @,currency,fx_rate,multiplier,price_decimal_places,base_currency,file_quantity;1,A,100,70,GBX,0.0125,1,8,USD,100||1 A 100 70.0000 87.5000
+          @;1,7,1.500E+03,9.92500E+01||1 7 1500 99.2500 148875.0000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000
@@ -75,6 +87,27 @@ class RealFileTest {
           @;1,X,1,1|--book=A|--book needs a file without a book column
           @;1,X,1,1|--multiplier=Y=5|which is no name of the file
           @;1,-2+3*A1,1,1||none of = + - @ first
+          @,Ccy;1,X,1,70,GBp|--base-currency=USD;--fx-rate=GBp=0.0125|pass the value of 1 GBP
+          @,Ccy,fx_rate;1,X,1,70,GBX,0.0125|--base-currency=USD|may be the value of a hundredth
+          @,Ccy,fx_rate;1,X,1,70,GBX,1.9|--base-currency=JPY|may be the value of a hundredth
+          @,Ccy;1,X,1,70,USD|--base-currency=USD;--fx-rate=EUR=1.1|the foreign currency of no row
+          @,Ccy;1,X,1,70,EUR|--base-currency=USD;--fx-rate=EUR=1.1;--fx-rate=eur=1.2|currency=EUR twice
+          @,Ccy;1,X,1,70,PENCE||if it is a currency, pass --base-currency
+          @,Ccy,Type;1,CORN,10,450.25,USd,Future|--base-currency=USD|may not be worth
+          @,Ccy,Point Value;1,CORN,10,450.25,USd,50|--base-currency=USD|may be in either unit
+          @,Type;1,ES,0,5000,Future||may not be worth
+          @,Type,MV;1,CALL,5,0,Option,0||may not be worth
+          @,Type,MV;1,CALL,1,0.01,Option,1||pass --derive-multipliers
+          @,Type,MV;1,ES,2,5000,Future,500000|--derive-prices|pass --derive-multipliers
+          @,MV;1,CALL,5,2.15,1075|--derive-prices|shows the multiplier 100
+          @,MV;1,CALL,1,0.01,0.50|--derive-multipliers;--derive-prices|shows no multiplier
+          @,MV;1,FUT,1,2,25|--derive-multipliers|shows no multiplier
+          @,MV;1,A,1,10,10;1,Total Equities,,,77|--derive-prices|may be a total
+          @,MV;1,A,1,10,10.00;1,B,2,10,20.00;1,C,1,5,5.00;1,Bonds,-,-,25.01|--derive-prices;--dash-is-zero|has the sum of the rows above it
+          @,MV;1,Equities,,,30;1,A,1,10,10;1,B,2,10,20|--derive-prices|on line 2 has the sum of the rows below it
+          @,MV;1,A,1,10,10;1,B,2,10,20;1,Equities,3,,30|--derive-prices|has the sums of the rows above it
+          @,MV;1,A,1,10,10;2,B,2,10,20;All,Holdings,,,30|--derive-prices|has the sum of the other rows
+          @;1,7,1.5E+03,2||has an exponent
           @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
           @;1,7,1,1.08345||pass --instrument-names

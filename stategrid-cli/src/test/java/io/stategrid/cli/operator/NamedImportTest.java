@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Grid;
@@ -192,6 +193,33 @@ final class NamedImportTest {
     cluster
         .runCommand("get", "08123456", "0700")
         .assertMatches(0, "book=08123456", "0700: quantity=2 ");
+  }
+
+  @Test
+  void limitOnForeignRowNeedsBaseCurrencyOnlyIfItIsNew() throws IOException {
+    String text = "book,instrument,qty,mark,ccy,limit\nB,FDAX,1,100,EUR,%d\n";
+    runOnFile("import", text.formatted(5000)).assertMatches(2, "pass --base-currency USD");
+    runOnFile("import", text.formatted(5000), "--base-currency=USD").assertMatches(0);
+    runOnFile("import", text.formatted(5000)).assertMatches(0);
+    runOnFile("import", text.formatted(6000), "--overwrite", "--as-of=now")
+        .assertMatches(2, "pass --base-currency USD");
+  }
+
+  @Test
+  void importNamesExpiredRateOfCluster() throws IOException, InterruptedException {
+    Grid grid = cluster.members.getMember(0);
+    grid.update(
+            RiskModel.SET_MAX_MARK_AGE,
+            new Registry(grid).getBookId("Zürich"),
+            new MarkAgeArguments(1))
+        .getValueOrThrow();
+    cluster.waitForOutput("no valid mark", "get", "Zürich", "FDAX");
+    Thread.sleep(1000); // A mark's age has whole seconds, and a rate's has milliseconds.
+    String text = POSITIONS + "Zürich,FDAX,2,100\n";
+    runOnFile("import", text, "--overwrite", "--as-of=now")
+        .assertMatches(0, "rates of [EUR] have expired in the books [Zürich]");
+    String output = runOnFile("import", text, "--fx-rate=EUR=1.1").text();
+    assertFalse(output.contains("expired"), output);
   }
 
   @Test

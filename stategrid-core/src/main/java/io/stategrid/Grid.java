@@ -176,6 +176,24 @@ public interface Grid extends AutoCloseable {
   /** Returns the partition that holds the rows of {@code routingKey}. */
   int getPartitionId(long routingKey);
 
+  /**
+   * Returns a cluster value as this member last learned it, or 0. Every processor can {@linkplain
+   * ProcessorContext#getClusterValue read} it under any routing key. The voters store it with the
+   * catalog, so it suits only rare changes. A restored cluster has none.
+   */
+  long getClusterValue(String name);
+
+  /**
+   * Sets a cluster value if it is {@code expectedValue}, and returns whether it is then {@code
+   * newValue}. Other members learn it within milliseconds, or once they reach the coordinator.
+   *
+   * @throws GridException if no coordinator has confirmed it within the update timeout. It may
+   *     still take effect.
+   * @throws IllegalArgumentException unless {@code name} has 1 to 100 characters, and at most 64
+   *     values differ from 0
+   */
+  boolean compareAndSetClusterValue(String name, long expectedValue, long newValue);
+
   /** Returns the members and partitions as this member last learned them. */
   ClusterStatus getClusterStatus();
 

@@ -62,6 +62,11 @@ public interface ProcessorContext {
     return 0;
   }
 
+  /** Returns a {@linkplain Grid#getClusterValue cluster value} as the primary last learned it. */
+  default long getClusterValue(String name) {
+    return 0;
+  }
+
   /**
    * Returns the wall clock of the primary's host, in milliseconds since the Unix epoch. It is for
    * dates; it can be wrong, and can step in either direction. It is constant during a call.

@@ -56,6 +56,7 @@ class ArchitectureTest {
           "node.UpdateSubmitter",
           "node.Watchdog",
           "node.BlockingScanner",
+          "node.ClusterValueWriter",
           "node.CallbackExecutor",
           "caller.GuardedThread",
           "storage.Native",

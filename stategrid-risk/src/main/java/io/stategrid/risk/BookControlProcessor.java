@@ -4,6 +4,7 @@ import static io.stategrid.risk.LimitChange.NO_LIMIT;
 import static io.stategrid.risk.LimitChange.UNCHANGED;
 import static io.stategrid.risk.LimitChange.selectValue;
 
+import io.stategrid.Grid;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -23,6 +24,7 @@ final class BookControlProcessor {
    * The components are those of {@link LimitChange}.
    *
    * @param positionLimits pairs of an instrument and its greatest quantity
+   * @param detachVersion orders a change of {@code verification}; see {@link FirmGuard}
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Arguments(
@@ -32,9 +34,34 @@ final class BookControlProcessor {
       long collarBasisPoints,
       Verification verification,
       byte[] positionLimits,
-      String caller) {
+      String caller,
+      long detachVersion) {
+    Arguments(
+        long netLimit,
+        long grossLimit,
+        long maxOrderAmount,
+        long collarBasisPoints,
+        Verification verification,
+        byte[] positionLimits,
+        String caller) {
+      this(
+          netLimit,
+          grossLimit,
+          maxOrderAmount,
+          collarBasisPoints,
+          verification,
+          positionLimits,
+          caller,
+          0);
+    }
+
     Arguments(Verification verification) {
-      this(UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0], "");
+      this(verification, 0);
+    }
+
+    Arguments(Verification verification, long detachVersion) {
+      this(
+          UNCHANGED, UNCHANGED, UNCHANGED, UNCHANGED, verification, new byte[0], "", detachVersion);
     }
   }
 
@@ -48,6 +75,10 @@ final class BookControlProcessor {
           .withoutMemoryLimit();
 
   private BookControlProcessor() {}
+
+  static RiskStatus changeBook(Grid grid, long book, Arguments arguments) {
+    return GridCalls.callProcessor(grid, CHANGE_BOOK, RiskScope.ofBook(book), arguments).status();
+  }
 
   private static void applyChange(
       ProcessorContext context, Value<Arguments> arguments, Value<ChangeResult> result) {
@@ -88,17 +119,18 @@ final class BookControlProcessor {
     }
     Row<BookControls> row = BookControls.getRow(context);
     BookControls stored = row.exists() ? row.get() : BookControls.NONE;
+    boolean isListing = change.verification() == Verification.REQUIRED;
+    boolean isDetaching = change.verification() == Verification.NOT_REQUIRED;
+    if (isDetaching && change.detachVersion() <= stored.listingVersion()) {
+      return RiskStatus.OUT_OF_ORDER;
+    }
     boolean addsPositionLimit = addsPositionLimit(context, change);
     BookControls controls =
         new BookControls(
             selectValue(change.grossLimit(), stored.grossLimit()),
             selectValue(change.maxOrderAmount(), stored.maxOrderAmount()),
             selectValue(change.collarBasisPoints(), stored.collarBasisPoints()),
-            switch (change.verification()) {
-              case UNCHANGED, POSSIBLE -> stored.needsVerification();
-              case REQUIRED -> true;
-              case NOT_REQUIRED -> false;
-            },
+            isListing || (stored.needsVerification() && !isDetaching),
             stored.allowanceAmount(),
             stored.hasHalts(),
             stored.positionLimitCount() + changePositionLimits(context, change),
@@ -107,7 +139,9 @@ final class BookControlProcessor {
             stored.markEpoch(),
             stored.earlierEpochAmount(),
             stored.allowanceRise(),
-            stored.epochRise());
+            stored.epochRise(),
+            Math.max(stored.listingVersion(), isListing ? change.detachVersion() : 0),
+            isDetaching || (stored.isDetached() && !isListing));
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;
     }

@@ -25,6 +25,8 @@ import io.stategrid.Table;
  * @param allowanceRise the largest rise of an instrument's value since the previous epoch's start,
  *     such as 0.1 for 10%. The worst cases count {@code allowanceAmount} with it.
  * @param epochRise the largest since the current epoch's start
+ * @param listingVersion the highest {@link FirmGuard#detachVersion} at which a listing has begun
+ * @param isDetached whether an operator has exempted the book from the firm's limits
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
@@ -39,7 +41,9 @@ record BookControls(
     long markEpoch,
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long earlierEpochAmount,
     double allowanceRise,
-    double epochRise) {
+    double epochRise,
+    long listingVersion,
+    boolean isDetached) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -48,7 +52,8 @@ record BookControls(
   record PositionLimit(long maxQuantity) {}
 
   static final BookControls NONE =
-      new BookControls(NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0);
+      new BookControls(
+          NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0, 0, false);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -72,6 +77,8 @@ record BookControls(
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");
+  static final BooleanField<BookControls> IS_DETACHED =
+      TABLE.getSchema().getBooleanField("isDetached");
 
   static final Table<PositionLimit> POSITION_TABLE =
       Table.of("risk.position_limits", PositionLimit.class);

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.Grid;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -32,6 +33,12 @@ final class HaltProcessor {
 
   private HaltProcessor() {}
 
+  static RiskStatus changeHalt(Grid grid, RiskScope scope, Action action, String reason) {
+    Arguments arguments =
+        new Arguments(action, scope.kind(), scope.id(), reason, DecisionRows.formatCaller(grid));
+    return GridCalls.callProcessor(grid, CHANGE_HALT, scope, arguments).status();
+  }
+
   /** Sets or clears the unspecified halt of an existing book. The caller writes the sequence. */
   static void setBookHalted(ProcessorContext context, boolean isHalted) {
     RiskScope book = RiskScope.ofBook(context.getRoutingKey());
@@ -52,7 +59,10 @@ final class HaltProcessor {
 
   /** Returns {@code REDUCE_ONLY} if a book that is not halted admits only closing orders. */
   static RiskStatus checkBookHalts(ProcessorContext context, boolean isClosing) {
-    return !isClosing && BookControls.getRow(context).getBoolean(BookControls.HAS_HALTS)
+    Row<BookControls> controls = BookControls.getRow(context);
+    return !isClosing
+            && (controls.getBoolean(BookControls.HAS_HALTS)
+                || FirmGuard.hasHalts(context, controls))
         ? RiskStatus.REDUCE_ONLY
         : RiskStatus.APPLIED;
   }
@@ -117,6 +127,9 @@ final class HaltProcessor {
       boolean isAutomatic =
           reason.equals(Halt.UNSPECIFIED_REASON) || reason.equals(Halt.LOSS_REASON);
       if (stored == null && halts.size() >= MAX_HALT_COUNT && !isAutomatic) {
+        if (isBook && reason.startsWith(Halt.FIRM_PREFIX)) {
+          return RiskStatus.DUPLICATE; // The FirmGuard binds the book without this copy.
+        }
         throw new IllegalArgumentException(
             "%s already has haltCount=%d; repeat the reason of one".formatted(scope, halts.size()));
       }

@@ -10,6 +10,9 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the hierarchy, under {@link Firm#KEY}, and their processor. The books have
@@ -42,6 +45,13 @@ final class HierarchyRows {
     }
   }
 
+  /**
+   * The components of a {@link LimitChange}.
+   *
+   * @param isTrial changes nothing, and returns the two following values
+   * @param detachVersion with {@code lossEpoch}, shows that the added and moved books still need
+   *     verification: a detachment or a loss since the trial may have undone that
+   */
   @SuppressWarnings("ArrayRecordComponent") // Declares byte[] fields of the schema.
   record Change(
       RiskScope.Kind kind,
@@ -50,7 +60,46 @@ final class HierarchyRows {
       long grossLimit,
       byte[] addedBooks,
       byte[] removedBooks,
-      String caller) {}
+      String caller,
+      byte[] movedBooks,
+      boolean isTrial,
+      long detachVersion,
+      long lossEpoch) {
+    Change(RiskScope scope, LimitChange change, String caller, @Nullable Result trial) {
+      this(
+          scope.kind(),
+          scope.id(),
+          change.netLimit,
+          change.grossLimit,
+          LongLists.encodeList(change.addedBooks),
+          LongLists.encodeList(change.removedBooks),
+          caller,
+          LongLists.encodeList(change.movedBooks),
+          trial == null,
+          trial == null ? 0 : trial.detachVersion(),
+          trial == null ? 0 : trial.lossEpoch());
+    }
+
+    boolean listsBooks() {
+      return addedBooks.length + movedBooks.length > 0;
+    }
+  }
+
+  /**
+   * The outcome of a {@link Change}.
+   *
+   * @param status {@code DUPLICATE} if another desk has an added book, {@code UNLISTED_BOOK} if the
+   *     scope lacks a removed one, and {@code OUT_OF_ORDER} if the trial is outdated
+   * @param book the refused book
+   * @param desk the desk that has an added book
+   */
+  record Result(RiskStatus status, long book, long desk, long detachVersion, long lossEpoch) {
+    static final Result NO_TRIAL = new Result(RiskStatus.APPLIED);
+
+    Result(RiskStatus status) {
+      this(status, 0, 0, 0, 0);
+    }
+  }
 
   /** The added and removed books that fit one update. */
   static final int MAX_CHANGED_BOOK_COUNT = 500;
@@ -65,13 +114,9 @@ final class HierarchyRows {
   static final LongField<Head> HALT_VERSION = HEAD_TABLE.getSchema().getLongField("haltVersion");
   static final LongField<Head> LOSS_EPOCH = HEAD_TABLE.getSchema().getLongField("lossEpoch");
 
-  static final Processor<Change, ChangeResult> CHANGE_HIERARCHY =
+  static final Processor<Change, Result> CHANGE_HIERARCHY =
       Processor.of(
-              "risk.change_hierarchy",
-              1,
-              Change.class,
-              ChangeResult.class,
-              HierarchyRows::applyChange)
+              "risk.change_hierarchy", 1, Change.class, Result.class, HierarchyRows::applyChange)
           .withoutMemoryLimit();
 
   private HierarchyRows() {}
@@ -81,41 +126,83 @@ final class HierarchyRows {
     head.setLong(field, Math.max(head.getLong(field) + 1, context.getPartitionTimeMs() * 1000));
   }
 
-  private static void applyChange(
-      ProcessorContext context, Value<Change> arguments, Value<ChangeResult> result) {
-    RiskStatus status = changeRows(context, arguments.get());
-    if (status != RiskStatus.APPLIED) {
-      context.reject();
-    }
-    result.set(new ChangeResult(status));
+  /** Returns null unless the book is listed. */
+  static @Nullable Entry findEntry(ProcessorContext context, long book) {
+    Row<EntryIndex> index = context.getRow(INDEX_TABLE, book);
+    Entry entry = index.exists() ? context.getRow(ENTRY_TABLE, index.get().index()).get() : null;
+    return entry != null && entry.listed() ? entry : null;
   }
 
-  private static RiskStatus changeRows(ProcessorContext context, Change change) {
+  private static void applyChange(
+      ProcessorContext context, Value<Change> arguments, Value<Result> result) {
+    Change change = arguments.get();
+    Result check = checkChange(context, change);
+    if (check.status() == RiskStatus.APPLIED && !change.isTrial()) {
+      changeRows(context, change);
+    } else {
+      context.reject();
+    }
+    result.set(check);
+  }
+
+  private static Result checkChange(ProcessorContext context, Change change) {
+    boolean isDesk = change.kind() == RiskScope.Kind.DESK;
+    if (isDesk && !getLimitRow(context, change).exists() && !change.listsBooks()) {
+      return new Result(RiskStatus.UNKNOWN_DESK);
+    }
+    for (long book : LongLists.decodeList(change.removedBooks())) {
+      Entry entry = findEntry(context, book);
+      if (!context.getRow(INDEX_TABLE, book).exists()
+          || (isDesk && entry != null && !(entry.hasDesk() && entry.desk() == change.id()))) {
+        return new Result(RiskStatus.UNLISTED_BOOK, book, 0, 0, 0);
+      }
+    }
+    for (long book : LongLists.decodeList(change.addedBooks())) {
+      Entry entry = findEntry(context, book);
+      if (isDesk && entry != null && entry.hasDesk() && entry.desk() != change.id()) {
+        return new Result(RiskStatus.DUPLICATE, book, entry.desk(), 0, 0);
+      }
+    }
+    long detachVersion = FirmGuard.getDetachVersion(context);
+    boolean isOutdated =
+        change.listsBooks()
+            && !change.isTrial()
+            && (change.detachVersion() != detachVersion
+                || change.lossEpoch() != context.getLossEpoch());
+    return new Result(
+        isOutdated ? RiskStatus.OUT_OF_ORDER : RiskStatus.APPLIED,
+        0,
+        0,
+        detachVersion,
+        context.getLossEpoch());
+  }
+
+  private static void changeRows(ProcessorContext context, Change change) {
     HaltProcessor.haltFirmAfterLoss(context);
     boolean isDesk = change.kind() == RiskScope.Kind.DESK;
-    Row<Limits> limits =
-        context.getRow(LIMIT_TABLE, new RiskScope(change.kind(), change.id()).getRowKey());
-    if (isDesk && !limits.exists() && change.addedBooks().length == 0) {
-      return RiskStatus.UNKNOWN_DESK;
-    }
+    Row<Limits> limits = getLimitRow(context, change);
     Limits stored = Limits.fromRow(limits);
     limits.set(
         new Limits(
             selectValue(change.netLimit(), stored.netLimit()),
             selectValue(change.grossLimit(), stored.grossLimit())));
     for (long book : LongLists.decodeList(change.removedBooks())) {
-      Row<EntryIndex> index = context.getRow(INDEX_TABLE, book);
-      Row<Entry> row = context.getRow(ENTRY_TABLE, index.get().index());
-      Entry entry = row.get();
-      if (!index.exists()
-          || (isDesk && entry.listed() && !(entry.hasDesk() && entry.desk() == change.id()))) {
-        return RiskStatus.UNLISTED_BOOK;
+      context
+          .getRow(ENTRY_TABLE, context.getRow(INDEX_TABLE, book).get().index())
+          .set(new Entry(book, false, false, 0));
+    }
+    List<Long> newBooks = new ArrayList<>();
+    for (long book : LongLists.decodeList(change.addedBooks())) {
+      if (isDesk || findEntry(context, book) == null) {
+        newBooks.add(book);
       }
-      row.set(new Entry(book, false, false, 0));
+    }
+    for (long book : LongLists.decodeList(change.movedBooks())) {
+      newBooks.add(book);
     }
     Row<Head> head = context.getRow(HEAD_TABLE, HEAD_KEY);
     long entryCount = head.get().entryCount();
-    for (long book : LongLists.decodeList(change.addedBooks())) {
+    for (long book : newBooks) {
       Row<EntryIndex> index = context.getRow(INDEX_TABLE, book);
       if (!index.exists()) {
         index.set(new EntryIndex(entryCount++));
@@ -128,20 +215,23 @@ final class HierarchyRows {
         new Head(
             head.getLong(VERSION), entryCount, context.getLossEpoch(), head.getLong(HALT_VERSION)));
     advanceVersion(context, head, VERSION);
-    recordChange(context, change);
-    return RiskStatus.APPLIED;
+    recordChange(context, change, LongLists.encodeList(newBooks));
   }
 
-  private static void recordChange(ProcessorContext context, Change change) {
+  private static Row<Limits> getLimitRow(ProcessorContext context, Change change) {
+    return context.getRow(LIMIT_TABLE, new RiskScope(change.kind(), change.id()).getRowKey());
+  }
+
+  private static void recordChange(ProcessorContext context, Change change, byte[] newBooks) {
     RiskScope scope = new RiskScope(change.kind(), change.id());
     String limits = DecisionRows.formatLimits(change.netLimit(), change.grossLimit());
     if (!limits.isEmpty()) {
       DecisionRows.addChange(
           context, Decision.Kind.LIMIT_CHANGE, scope, change.caller(), "", limits, new byte[0]);
     }
-    if (change.addedBooks().length > 0) {
+    if (newBooks.length > 0) {
       DecisionRows.addChange(
-          context, Decision.Kind.BOOKS_ADDED, scope, change.caller(), "", "", change.addedBooks());
+          context, Decision.Kind.BOOKS_ADDED, scope, change.caller(), "", "", newBooks);
     }
     if (change.removedBooks().length > 0) {
       DecisionRows.addChange(

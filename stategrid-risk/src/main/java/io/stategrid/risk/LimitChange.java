@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The values that {@link RiskControls#changeLimits} sets. Any other stays as it is. Amounts are
@@ -21,6 +22,7 @@ public final class LimitChange {
 
   final Map<Long, Long> maxQuantitiesByInstrument = new LinkedHashMap<>();
   final List<Long> addedBooks = new ArrayList<>();
+  final List<Long> movedBooks = new ArrayList<>();
   final List<Long> removedBooks = new ArrayList<>();
   long netLimit = UNCHANGED;
   long grossLimit = UNCHANGED;
@@ -75,11 +77,20 @@ public final class LimitChange {
   }
 
   /**
-   * Moves books to the desk, which this creates if necessary, or lists them in the firm without a
-   * desk. From then on only an {@link OrderChecker} can reserve in them.
+   * Adds books to the desk, which this creates if necessary, or to the firm. From then on only an
+   * {@link OrderChecker} can reserve in them. No book leaves its desk: the firm already has such a
+   * book, and another desk refuses the change.
    */
   public LimitChange addBooks(Collection<Long> books) {
     addedBooks.addAll(books);
+    return this;
+  }
+
+  /**
+   * Works as {@link #addBooks}, but takes each book out of its desk, whose limits and halts end.
+   */
+  public LimitChange moveBooks(Collection<Long> books) {
+    movedBooks.addAll(books);
     return this;
   }
 
@@ -92,7 +103,7 @@ public final class LimitChange {
   /** Throws an IllegalArgumentException unless a scope of {@code kind} can take this change. */
   public void checkScopeKind(RiskScope.Kind kind) {
     if (kind == RiskScope.Kind.BOOK) {
-      if (!addedBooks.isEmpty() || !removedBooks.isEmpty()) {
+      if (!listNewBooks().isEmpty() || !removedBooks.isEmpty()) {
         throw new IllegalArgumentException("only a desk or the firm has books, not a book");
       }
       checkCount("positionLimitCount", maxQuantitiesByInstrument.size(), MAX_POSITION_LIMIT_COUNT);
@@ -105,10 +116,17 @@ public final class LimitChange {
           "only a book has a largest order, a collar or a position limit, not a desk or the firm");
     }
     checkCount(
-        "bookCount", addedBooks.size() + removedBooks.size(), HierarchyRows.MAX_CHANGED_BOOK_COUNT);
-    if (!removedBooks.isEmpty() && !addedBooks.isEmpty()) {
+        "bookCount",
+        listNewBooks().size() + removedBooks.size(),
+        HierarchyRows.MAX_CHANGED_BOOK_COUNT);
+    if (!removedBooks.isEmpty() && !listNewBooks().isEmpty()) {
       throw new IllegalArgumentException("add and remove books in separate changes");
     }
+  }
+
+  /** Returns the added and the moved books. */
+  List<Long> listNewBooks() {
+    return Stream.concat(addedBooks.stream(), movedBooks.stream()).toList();
   }
 
   private static void checkCount(String name, int count, int maxCount) {

@@ -136,8 +136,7 @@ final class LimitProcessors {
   /** An amount has no side, so in a book with orders it must fit on both. */
   private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit) {
     Row<BookControls> controls = BookControls.getRow(context);
-    RiskStatus status =
-        controls.exists() ? checkControls(context, controls, limit) : RiskStatus.APPLIED;
+    RiskStatus status = checkControls(context, controls, limit);
     if (status != RiskStatus.APPLIED) {
       return status;
     }
@@ -155,11 +154,13 @@ final class LimitProcessors {
 
   private static RiskStatus checkControls(
       ProcessorContext context, Row<BookControls> controls, Row<BookLimit> limit) {
-    if (controls.getBoolean(BookControls.NEEDS_VERIFICATION)) {
-      return RiskStatus.VERIFICATION_REQUIRED;
+    RiskStatus status = FirmGuard.checkUnverifiedCaller(context, controls);
+    if (status != RiskStatus.APPLIED) {
+      return status;
     }
-    return WorstCases.computeGrossAmount(BookRows.getExposureRow(context), limit, controls)
-            > controls.getLong(BookControls.GROSS_LIMIT)
+    return controls.exists()
+            && WorstCases.computeGrossAmount(BookRows.getExposureRow(context), limit, controls)
+                > controls.getLong(BookControls.GROSS_LIMIT)
         ? RiskStatus.GROSS_LIMIT_EXCEEDED
         : HaltProcessor.checkBookHalts(context, false);
   }

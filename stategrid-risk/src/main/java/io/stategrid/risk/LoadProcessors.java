@@ -246,7 +246,7 @@ final class LoadProcessors {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     BookRows.writeLimitSequence(limit, BookRows.getSequence(exposure, limit));
     BookUpgrade.initializeLimit(context, limit);
-    LossConfirmation.confirmLoss(context);
+    LossConfirmation.initializeBook(context);
     LimitProcessors.recordLimit(context, limit);
     if (limit.getBoolean(BookLimit.HALTED)) {
       DecisionRows.addBookChange(context, Decision.Kind.HALT, Halt.UNSPECIFIED_REASON, "");

@@ -1,16 +1,37 @@
 package io.stategrid.risk;
 
 import io.stategrid.LongField;
+import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Table;
+import io.stategrid.Value;
 
 /**
  * The last accepted loss after which an operator has checked a book. No row shows a lost import,
  * limit, halt or reservation, and no statement restores one, so the book grants nothing until then.
  *
- * @param lossEpoch {@link ProcessorContext#getLossEpoch} at the confirmation or the book's creation
+ * @param lossEpoch {@link ProcessorContext#getLossEpoch} at the confirmation; 0 in a book that was
+ *     lost entirely
  */
 record LossConfirmation(long lossEpoch) {
+  /** A book that the hierarchy lists, or else one that has a name. */
+  record KnownBook(boolean isListed) {}
+
+  /** The cluster value with the last loss epoch that an operator has confirmed for new books. */
+  static final String VALUE_NAME = "risk.confirmed_loss_epoch";
+
+  /**
+   * Applies if the book was lost entirely. It then needs its own confirmation, unlike a new one.
+   */
+  static final Processor<KnownBook, ChangeResult> MARK_LOST_BOOK =
+      Processor.of(
+              "risk.mark_lost_book",
+              1,
+              KnownBook.class,
+              ChangeResult.class,
+              LossConfirmation::markLostBook)
+          .withoutMemoryLimit();
+
   static final Table<LossConfirmation> TABLE =
       Table.ofReplicasOnly("risk.loss_confirmations", LossConfirmation.class);
 
@@ -28,5 +49,27 @@ record LossConfirmation(long lossEpoch) {
     if (isPending(context)) {
       context.getRow(TABLE, KEY).setLong(LOSS_EPOCH, context.getLossEpoch());
     }
+  }
+
+  /** Until the loss is confirmed for new books, a book's first limit may replace a lost one. */
+  static void initializeBook(ProcessorContext context) {
+    if (isPending(context)
+        && context.getClusterValue(VALUE_NAME) == context.getLossEpoch()
+        && !context.getRow(TABLE, KEY).exists()) {
+      confirmLoss(context);
+    }
+  }
+
+  private static void markLostBook(
+      ProcessorContext context, Value<KnownBook> arguments, Value<ChangeResult> result) {
+    // A book gets its limit before it is listed, and claims its id before it is named.
+    boolean isLost =
+        !BookRows.getLimitRow(context).exists()
+            && (arguments.get().isListed()
+                || !context.getRow(RegistryProcessors.BOOK_NAME_TABLE, 0).exists());
+    if (isLost) {
+      context.getRow(TABLE, KEY).set(new LossConfirmation(0));
+    }
+    result.set(new ChangeResult(isLost ? RiskStatus.APPLIED : RiskStatus.DUPLICATE));
   }
 }

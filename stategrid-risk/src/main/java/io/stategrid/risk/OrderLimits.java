@@ -36,8 +36,12 @@ final class OrderLimits {
     if (status != RiskStatus.APPLIED) {
       return createRefusal(status);
     }
-    if (!isVerified && BookControls.getRow(context).getBoolean(BookControls.NEEDS_VERIFICATION)) {
-      return createRefusal(RiskStatus.VERIFICATION_REQUIRED);
+    status =
+        isVerified
+            ? status
+            : FirmGuard.checkUnverifiedCaller(context, BookControls.getRow(context));
+    if (status != RiskStatus.APPLIED) {
+      return createRefusal(status);
     }
     OrderCheck refusal = checkMark(context, order.instrument());
     for (OrderLeg leg : order.listLegs()) {

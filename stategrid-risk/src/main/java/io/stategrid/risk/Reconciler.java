@@ -244,7 +244,11 @@ public final class Reconciler {
    * halts, reservations and fills that may be lost have been repeated. It resumes no source.
    */
   public static StatementResult confirmLoss(Grid grid, long book) {
-    return applyConfirmation(grid, book, Kind.CONFIRM_LOSS);
+    RiskStatus status = LossRecovery.bindBook(grid, book);
+    return status == RiskStatus.APPLIED
+        ? applyConfirmation(grid, book, Kind.CONFIRM_LOSS)
+        : new StatementResult(
+            status, "the hierarchy lists the book, but cannot bind it", List.of());
   }
 
   private static StatementResult applyConfirmation(Grid grid, long book, Kind kind) {

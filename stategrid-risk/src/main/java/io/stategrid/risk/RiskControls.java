@@ -2,25 +2,23 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.GridCalls.callProcessor;
 import static io.stategrid.risk.LimitChange.NO_LIMIT;
+import static io.stategrid.risk.LimitChange.UNCHANGED;
+import static io.stategrid.risk.PartitionSweep.mapConcurrently;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
-import io.stategrid.PartitionInfo;
 import io.stategrid.Row;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.risk.BookControlProcessor.Verification;
 import io.stategrid.risk.HaltProcessor.Action;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +30,13 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException} for an unknown book or desk.
  */
 public final class RiskControls {
-  /** What a member must copy to halt or resume the firm, and to list position limits. */
+  /** What a member must copy to halt or resume the firm, and to list position limits or desks. */
   public static final List<Table<?>> SCANNED_TABLES =
-      List.of(BookLimit.TABLE, HaltSet.TABLE, BookControls.POSITION_TABLE);
+      List.of(
+          BookLimit.TABLE, HaltSet.TABLE, BookControls.POSITION_TABLE, HierarchyRows.LIMIT_TABLE);
 
   /** The table that {@link #forEachControlledBook} needs in its scan. */
   public static final Table<?> CONTROL_TABLE = BookControls.TABLE;
-
-  private static final int MAX_CONCURRENT_UPDATE_COUNT = 32;
 
   private final Grid grid;
 
@@ -50,8 +47,8 @@ public final class RiskControls {
   /**
    * Applies {@code change} in one update, even if the scope is then past a limit.
    *
-   * @throws IllegalArgumentException for more than 500 books or 1,000 position limits, or a value
-   *     that the kind of scope does not have
+   * @throws IllegalArgumentException for more than 500 books or 1,000 position limits, a value that
+   *     the kind of scope does not have, or an added book that another desk has
    */
   public void changeLimits(RiskScope scope, LimitChange change) {
     change.checkScopeKind(scope.kind());
@@ -63,14 +60,38 @@ public final class RiskControls {
   }
 
   /**
-   * Lets a book that has been removed from the hierarchy grant {@link RiskModel#RESERVE} and {@link
-   * RiskModel#RESERVE_ORDER} again, which no desk or firm limit or halt covers.
+   * Throws the {@link IllegalArgumentException} with which {@link #changeLimits} would now refuse
+   * the books of {@code change} for a new desk. It changes nothing.
+   */
+  public void checkNewDesk(LimitChange change) {
+    change.checkScopeKind(RiskScope.Kind.DESK);
+    tryChange(RiskScope.ofDesk(Firm.KEY), change); // No desk has that id.
+  }
+
+  /**
+   * Lets a book outside the hierarchy grant {@link RiskModel#RESERVE} and {@link
+   * RiskModel#RESERVE_ORDER}, also after its removal or while the firm has a limit. No parent's
+   * limit covers it then, but the firm's halts do.
    */
   public void detachBook(long book) {
-    if (findParent(book) != null) {
-      throw new IllegalArgumentException("remove book=" + book + " from the hierarchy first");
+    FirmGuard.Snapshot guard = FirmPropagation.refreshGuard(grid, book, true);
+    if (guard.isListed()) {
+      throw new IllegalArgumentException(
+          "remove %s from the hierarchy first".formatted(formatScope(RiskScope.ofBook(book))));
     }
-    setVerification(book, Verification.NOT_REQUIRED);
+    setVerification(book, Verification.NOT_REQUIRED, guard.detachVersion());
+  }
+
+  /**
+   * Confirms an accepted loss for the books that are created from now on; each existing book needs
+   * {@link Reconciler#confirmLoss}. Until then a new book is unreconciled, because it may replace
+   * one that was lost. The member must copy {@link Registry#TABLES}.
+   *
+   * @return the listed or named books that were lost entirely. Each needs its own confirmation once
+   *     it has been created again.
+   */
+  public List<Long> confirmLoss() {
+    return LossRecovery.confirmNewBooks(grid);
   }
 
   /** Returns the book's desk, the firm if it is listed without one, or null. */
@@ -112,6 +133,20 @@ public final class RiskControls {
         .toList();
   }
 
+  /**
+   * Returns the desks without a book. Their limits and halts bind the books that are added later.
+   */
+  public List<RiskScope> listEmptyDesks() {
+    List<RiskScope> desks = new ArrayList<>();
+    grid.scan(Firm.KEY, HierarchyRows.LIMIT_TABLE)
+        .forEachRow(
+            HierarchyRows.LIMIT_TABLE,
+            (_, row) -> desks.add(RiskScope.parseRowKey(row.getStringKey())));
+    desks.removeAll(Hierarchy.readHierarchy(grid).parents().keySet());
+    desks.sort(Comparator.comparingLong(RiskScope::id));
+    return desks;
+  }
+
   /** Returns the scope's books. It reads none of a desk or the firm. */
   public List<Long> listBooks(RiskScope scope) {
     return scope.kind() == RiskScope.Kind.BOOK
@@ -119,17 +154,17 @@ public final class RiskControls {
         : readParent(scope).books();
   }
 
+  /**
+   * Returns the limits and books of a desk or the firm, with worst cases of 0. It reads no book.
+   */
+  public LimitUsage getParentLimits(RiskScope scope) {
+    return createUsage(readParent(scope), WorstCases.ZERO);
+  }
+
   public LimitUsage getUsage(RiskScope scope) {
     if (scope.kind() != RiskScope.Kind.BOOK) {
       Hierarchy.Parent parent = readParent(scope);
-      return new LimitUsage(
-          parent.limits().netLimit(),
-          parent.limits().grossLimit(),
-          NO_LIMIT,
-          NO_LIMIT,
-          SharedSum.sumBooks(grid, parent.books()),
-          true,
-          parent.books());
+      return createUsage(parent, SharedSum.sumBooks(grid, parent.books()));
     }
     BookTotalRows totals = new BookTotalRows();
     GridCalls.readRows(grid, scope, totals.rows);
@@ -157,8 +192,8 @@ public final class RiskControls {
 
   /**
    * Refuses new orders until {@code reason} is resumed. It blocks no fill, report or close. The
-   * firm's halt is then also set in each book outside the hierarchy, with {@link Halt#FIRM_PREFIX},
-   * because the callers of {@link RiskModel#RESERVE_ORDER} read no other.
+   * firm's halt binds {@link RiskModel#RESERVE_ORDER} too, in every book outside the hierarchy, and
+   * is copied into each with {@link Halt#FIRM_PREFIX}.
    *
    * @param isReduceOnly admits closing orders. It replaces the mode of a halt with the same reason.
    */
@@ -167,11 +202,15 @@ public final class RiskControls {
       throw new IllegalArgumentException("reason=" + reason + " is reserved for automatic halts");
     }
     Halt.checkReason(reason);
+    if (scope.kind() == RiskScope.Kind.BOOK && reason.startsWith(Halt.FIRM_PREFIX)) {
+      throw new IllegalArgumentException(
+          "reason=%s starts with \"%s\", which is reserved for the firm's halts"
+              .formatted(reason, Halt.FIRM_PREFIX));
+    }
     Action action = isReduceOnly ? Action.HALT_TO_REDUCE_ONLY : Action.HALT;
     changeHalt(scope, action, reason);
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      Set<Long> listedBooks = Set.copyOf(listBooks(scope));
-      changeBookHalts(BookLimit.TABLE, book -> !listedBooks.contains(book), action, reason);
+      FirmPropagation.propagateHalt(grid, action, reason);
     }
   }
 
@@ -179,15 +218,27 @@ public final class RiskControls {
   public boolean resumeScope(RiskScope scope, String reason) {
     boolean wasHalted = changeHalt(scope, Action.RESUME, reason);
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      wasHalted |= changeBookHalts(HaltSet.TABLE, book -> book != Firm.KEY, Action.RESUME, reason);
+      wasHalted |= completeFirmResumption();
     }
     return wasHalted;
   }
 
-  /** Returns the scope's own halts, oldest first, without those of its parents. */
+  /**
+   * Ends each halt that the firm no longer has in the books that an interrupted {@link
+   * #resumeScope} has missed. Returns whether a book had one.
+   */
+  public boolean completeFirmResumption() {
+    refreshFirmHalts(grid);
+    return FirmPropagation.propagateResumption(grid, readHalts(RiskScope.FIRM));
+  }
+
+  /**
+   * Returns the scope's own halts, oldest first, without those of its parents. For the firm, it
+   * first completes an interrupted change of its halts or limits, so that they bind every book.
+   */
   public List<Halt> listHalts(RiskScope scope) {
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      refreshFirmHalts(grid);
+      var _ = FirmPropagation.propagateGuard(grid);
     }
     return readHalts(scope);
   }
@@ -213,47 +264,9 @@ public final class RiskControls {
   }
 
   private boolean changeHalt(RiskScope scope, Action action, String reason) {
-    HaltProcessor.Arguments arguments =
-        new HaltProcessor.Arguments(
-            action, scope.kind(), scope.id(), reason, DecisionRows.formatCaller(grid));
-    RiskStatus status = callProcessor(grid, HaltProcessor.CHANGE_HALT, scope, arguments).status();
+    RiskStatus status = HaltProcessor.changeHalt(grid, scope, action, reason);
     checkStatus(scope, status);
     return status == RiskStatus.APPLIED;
-  }
-
-  /** Passes a change of the firm's halt on to the selected books. Returns whether any changed. */
-  private <T> boolean changeBookHalts(
-      Table<T> table, LongPredicate isSelected, Action action, String firmReason) {
-    String reason = Halt.FIRM_PREFIX + firmReason;
-    Set<Integer> failedIds = new ConcurrentSkipListSet<>();
-    // An unavailable partition delays no book of another.
-    Function<PartitionInfo, Boolean> changePartition =
-        partition -> {
-          try {
-            if (partition.unavailableReason() == null) {
-              List<Long> books = new ArrayList<>();
-              grid.scanPartition(partition.partitionId(), table)
-                  .forEachRow(table, (book, _) -> books.add(book));
-              books.removeIf(book -> !isSelected.test(book));
-              return mapConcurrently(
-                      books, book -> changeHalt(RiskScope.ofBook(book), action, reason))
-                  .contains(true);
-            }
-          } catch (GridException _) {
-            // It is reported once the other partitions are done.
-          }
-          failedIds.add(partition.partitionId());
-          return false;
-        };
-    boolean hasChanged =
-        mapConcurrently(grid.getClusterStatus().partitions(), changePartition).contains(true);
-    if (!failedIds.isEmpty()) {
-      throw new GridException(
-          ("the firm's halt is %s, except in any book outside the hierarchy in the unavailable"
-                  + " partitionIds=%s; repeat this once they are served")
-              .formatted(action == Action.RESUME ? "cleared" : "set", failedIds));
-    }
-    return hasChanged;
   }
 
   private void changeBook(RiskScope book, LimitChange change) {
@@ -274,40 +287,84 @@ public final class RiskControls {
   }
 
   private void changeParent(RiskScope parent, LimitChange change) {
-    // A book refuses orders until it is listed, so none changes unless all can.
-    mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.POSSIBLE));
-    mapConcurrently(change.addedBooks, book -> setVerification(book, Verification.REQUIRED));
+    List<Long> newBooks = change.listNewBooks();
+    HierarchyRows.Result result;
+    do {
+      // A book refuses orders until it is listed, so none changes unless all can.
+      HierarchyRows.Result trial =
+          newBooks.isEmpty() ? HierarchyRows.Result.NO_TRIAL : tryChange(parent, change);
+      mapConcurrently(
+          newBooks, book -> setVerification(book, Verification.REQUIRED, trial.detachVersion()));
+      result = changeHierarchy(parent, change, trial);
+    } while (result.status() == RiskStatus.OUT_OF_ORDER);
+    if (parent.equals(RiskScope.FIRM)
+        && (change.netLimit != UNCHANGED || change.grossLimit != UNCHANGED)) {
+      Set<Integer> missedIds = FirmPropagation.propagateGuard(grid);
+      if (!missedIds.isEmpty()) {
+        throw new GridException(
+            "the firm's limits are changed, but for books outside the hierarchy the unavailable partitionIds=%s have not confirmed that"
+                .formatted(missedIds));
+      }
+    }
+  }
+
+  private HierarchyRows.Result tryChange(RiskScope parent, LimitChange change) {
+    HierarchyRows.Result trial = changeHierarchy(parent, change, null);
+    mapConcurrently(
+        change.listNewBooks(),
+        book ->
+            updateBook(
+                RiskScope.ofBook(book), new BookControlProcessor.Arguments(Verification.POSSIBLE)));
+    return trial;
+  }
+
+  /** Runs a trial if {@code trial} is null. */
+  private HierarchyRows.Result changeHierarchy(
+      RiskScope parent, LimitChange change, HierarchyRows.@Nullable Result trial) {
     HierarchyRows.Change arguments =
-        new HierarchyRows.Change(
-            parent.kind(),
-            parent.id(),
-            change.netLimit,
-            change.grossLimit,
-            LongLists.encodeList(change.addedBooks),
-            LongLists.encodeList(change.removedBooks),
-            DecisionRows.formatCaller(grid));
-    checkStatus(
-        parent, callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments).status());
+        new HierarchyRows.Change(parent, change, DecisionRows.formatCaller(grid), trial);
+    HierarchyRows.Result result =
+        callProcessor(grid, HierarchyRows.CHANGE_HIERARCHY, parent, arguments);
+    RiskScope book = RiskScope.ofBook(result.book());
+    switch (result.status()) {
+      case DUPLICATE ->
+          throw new IllegalArgumentException(
+              "%s is in %s; to take it out of that desk, use --move-books or LimitChange.moveBooks"
+                  .formatted(formatScope(book), formatScope(RiskScope.ofDesk(result.desk()))));
+      case UNLISTED_BOOK ->
+          throw new IllegalArgumentException(
+              "%s does not have the removed %s".formatted(formatScope(parent), formatScope(book)));
+      case UNKNOWN_DESK -> checkStatus(parent, result.status());
+      default -> {}
+    }
+    return result;
   }
 
-  /** Maps a single item on the calling thread. */
-  private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> mapper) {
-    return items.size() == 1
-        ? List.of(mapper.apply(items.getFirst()))
-        : items.stream()
-            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_UPDATE_COUNT, mapper))
-            .toList();
-  }
-
-  private RiskStatus setVerification(long book, Verification verification) {
-    return updateBook(RiskScope.ofBook(book), new BookControlProcessor.Arguments(verification));
+  private RiskStatus setVerification(long book, Verification verification, long detachVersion) {
+    return updateBook(
+        RiskScope.ofBook(book), new BookControlProcessor.Arguments(verification, detachVersion));
   }
 
   private RiskStatus updateBook(RiskScope book, BookControlProcessor.Arguments arguments) {
-    RiskStatus status =
-        callProcessor(grid, BookControlProcessor.CHANGE_BOOK, book, arguments).status();
+    RiskStatus status = BookControlProcessor.changeBook(grid, book.id(), arguments);
     checkStatus(book, status);
     return status;
+  }
+
+  private static LimitUsage createUsage(Hierarchy.Parent parent, WorstCases worstCases) {
+    HierarchyRows.Limits limits = parent.limits();
+    return new LimitUsage(
+        limits.netLimit(),
+        limits.grossLimit(),
+        NO_LIMIT,
+        NO_LIMIT,
+        worstCases,
+        true,
+        parent.books());
+  }
+
+  private String formatScope(RiskScope scope) {
+    return scope.formatName(new Registry(grid));
   }
 
   private Hierarchy.Parent readParent(RiskScope scope) {
@@ -327,13 +384,13 @@ public final class RiskControls {
           case UNKNOWN_BOOK -> " has no limit; create or import it first";
           case UNKNOWN_DESK -> " does not exist; adding its first book creates it";
           case ORDER_WORKING -> " still has an allowance";
-          case UNLISTED_BOOK -> " does not have each removed book";
+          case OUT_OF_ORDER -> " is being added to the hierarchy, so it was not detached";
           case UNRECONCILED ->
               " has orders that precede an upgrade or its limit; reconcile it first";
           default -> null;
         };
     if (problem != null) {
-      throw new IllegalArgumentException(scope.formatName(new Registry(grid)) + problem);
+      throw new IllegalArgumentException(formatScope(scope) + problem);
     }
   }
 }

@@ -17,6 +17,8 @@ public record RiskScope(Kind kind, long id) {
 
   public static final RiskScope FIRM = new RiskScope(Kind.FIRM, 0);
 
+  private static final String DESK_KEY_PREFIX = "DESK/";
+
   public RiskScope {
     if (kind == Kind.FIRM && id != 0) {
       throw new IllegalArgumentException("id=" + id + " must be 0 for the firm");
@@ -37,7 +39,14 @@ public record RiskScope(Kind kind, long id) {
 
   /** Returns the key of the scope's row in a table that has rows of several kinds. */
   String getRowKey() {
-    return kind == Kind.DESK ? "DESK/" + id : kind.name();
+    return kind == Kind.DESK ? DESK_KEY_PREFIX + id : kind.name();
+  }
+
+  /** Reverses {@link #getRowKey} for a desk or the firm. */
+  static RiskScope parseRowKey(String key) {
+    return key.startsWith(DESK_KEY_PREFIX)
+        ? ofDesk(Long.parseLong(key.substring(DESK_KEY_PREFIX.length())))
+        : FIRM;
   }
 
   /** Returns {@link #toString} with the name in place of the id. */

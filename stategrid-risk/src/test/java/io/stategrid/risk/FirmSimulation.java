@@ -186,11 +186,16 @@ final class FirmSimulation implements AutoCloseable {
       controls.changeLimits(
           RiskScope.ofDesk(1 + book / 2), new LimitChange().addBooks(List.of(book)));
     }
-    limits.forEach(limit -> controls.changeLimits(limit.scope(), createChange(limit)));
+    limits.forEach(
+        limit -> repeatUpdate(HierarchyRows.CHANGE_HIERARCHY, Firm.KEY, createChange(limit)));
   }
 
-  private static LimitChange createChange(Limit limit) {
-    return new LimitChange().setNetLimit(limit.netLimit()).setGrossLimit(limit.grossLimit());
+  private static HierarchyRows.Change createChange(Limit limit) {
+    return new HierarchyRows.Change(
+        limit.scope(),
+        new LimitChange().setNetLimit(limit.netLimit()).setGrossLimit(limit.grossLimit()),
+        "",
+        HierarchyRows.Result.NO_TRIAL);
   }
 
   /** Also changes the hierarchy's version, with the same limits. */
@@ -204,11 +209,8 @@ final class FirmSimulation implements AutoCloseable {
       timer.parkThread(60 * MILLISECOND_NS);
       haltedLimit = null;
       changeHalt(limit.scope(), HaltProcessor.Action.RESUME);
-      try {
-        new RiskControls(grid).changeLimits(limit.scope(), createChange(limit));
-      } catch (GridException _) {
-        // The limits are the same with either outcome.
-      }
+      // The limits are the same with any outcome.
+      var _ = grid.update(HierarchyRows.CHANGE_HIERARCHY, Firm.KEY, createChange(limit));
     }
   }
 

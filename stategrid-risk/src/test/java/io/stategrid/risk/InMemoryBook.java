@@ -73,6 +73,9 @@ final class InMemoryBook implements ProcessorContext {
             return new ReadResult<>(
                 record == null ? ReadStatus.ABSENT : ReadStatus.PRESENT, record, 0);
           }
+          if (method.getName().equals("getClusterValue")) {
+            return getClusterValue((String) arguments[0]);
+          }
           if (method.getName().equals("getConfig")) {
             return GridConfig.builder().setDataDirectory(Path.of("unused")).build();
           }

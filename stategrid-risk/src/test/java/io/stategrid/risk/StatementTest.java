@@ -165,17 +165,6 @@ class StatementTest extends BookFixture {
   }
 
   @Test
-  void bookThatIsCreatedAfterLossNeedsNoConfirmation() {
-    InMemoryBook newBook = new InMemoryBook();
-    newBook.createBackup().run();
-    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
-    assertEquals(APPLIED, newBook.update(RiskModel.RESERVE, new AmountArguments(1)).status());
-    newBook.createBackup().run();
-    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
-    assertEquals(UNRECONCILED, newBook.update(RiskModel.RESERVE, new AmountArguments(1)).status());
-  }
-
-  @Test
   void expiredLeaseNeedsStatement() {
     for (int index = 0; index < 3; index++) {
       reconciler.renewLeases(List.of(BOOK));

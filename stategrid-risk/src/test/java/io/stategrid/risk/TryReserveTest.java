@@ -162,7 +162,7 @@ class TryReserveTest extends FirmFixture {
     controls.changeLimits(otherDesk, new LimitChange().addBooks(List.of(3L)));
     controls.haltScope(otherDesk, "test", false);
     awaitStatus(APPLIED);
-    controls.changeLimits(otherDesk, new LimitChange().addBooks(List.of(1L)));
+    controls.changeLimits(otherDesk, new LimitChange().moveBooks(List.of(1L)));
     assertEquals(HALTED, decideOrder(INSTRUMENT, 1, UNIT, "a"));
   }
 

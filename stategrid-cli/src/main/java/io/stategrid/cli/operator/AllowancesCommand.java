@@ -3,10 +3,15 @@ package io.stategrid.cli.operator;
 import io.stategrid.Table;
 import io.stategrid.risk.Allowance;
 import io.stategrid.risk.AllowanceControls;
+import io.stategrid.risk.Firm;
 import io.stategrid.risk.RiskScope;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,6 +42,8 @@ public final class AllowancesCommand extends ControlCommand {
     @Nullable String released;
   }
 
+  private record Result(long book, long id, Allowance allowance, @Nullable String refusal) {}
+
   @ArgGroup @Nullable ScopeOptions scopeOptions;
   @ArgGroup @Nullable Change change;
 
@@ -50,48 +57,79 @@ public final class AllowancesCommand extends ControlCommand {
     RiskScope scope =
         scopeOptions == null ? RiskScope.FIRM : scopeOptions.getScope(session.registry());
     AllowanceControls controls = new AllowanceControls(session.grid());
+    List<Result> results = Collections.synchronizedList(new ArrayList<>());
+    Set<Integer> missedIds =
+        session.scanBooks(
+            scope,
+            Allowance.TABLE,
+            (book, row) -> {
+              if (isSelected(row.getLongKey(), row.get())) {
+                results.add(applyChange(controls, book, row.getLongKey(), row.get()));
+              }
+            });
+    results.sort(Comparator.comparingLong(Result::book).thenComparingLong(Result::id));
     int selectedCount = 0;
-    for (long book : session.controls().listBooks(scope)) {
-      for (Map.Entry<Long, Allowance> entry : controls.listAllowances(book).entrySet()) {
-        Allowance allowance = entry.getValue();
-        String state = applyChange(controls, book, entry.getKey(), allowance);
-        if (state != null) {
-          selectedCount++;
-          session
-              .output()
-              .printf(
-                  "book=%s id=%d state=%s held=%s recorded_orders=%d holder=%s%n",
-                  session.registry().formatId(book),
-                  entry.getKey(),
-                  state,
-                  LimitsCommand.formatAmount(allowance.getHeldAmount()),
-                  allowance.recordedOrderCount(),
-                  allowance.holder());
-        }
+    boolean hasFailure = false;
+    boolean hasNames = !missedIds.contains(session.grid().getPartitionId(Firm.KEY));
+    for (Result result : results) {
+      String book =
+          hasNames ? session.registry().formatId(result.book()) : Long.toString(result.book());
+      Allowance allowance = result.allowance();
+      if (result.refusal() != null) {
+        session
+            .output()
+            .printf("book=%s id=%d is not released: %s%n", book, result.id(), result.refusal());
+        hasFailure |= allowance.state() != Allowance.State.ACTIVE;
+        continue;
       }
+      selectedCount++;
+      session
+          .output()
+          .printf(
+              "book=%s id=%d state=%s held=%s recorded_orders=%d holder=%s%n",
+              book,
+              result.id(),
+              formatState(allowance),
+              LimitsCommand.formatAmount(allowance.getHeldAmount()),
+              allowance.recordedOrderCount(),
+              allowance.holder());
     }
     session.output().printf("%d allowances are selected.%n", selectedCount);
+    session.checkMissedPartitions(missedIds);
+    if (hasFailure) {
+      throw new IllegalArgumentException(
+          "a revoked allowance was not released; see the lines above");
+    }
     return selectedCount == 0 && change != null ? EXIT_NEGATIVE : 0;
   }
 
-  /** Returns the allowance's new state, or null if it is not selected. */
-  private @Nullable String applyChange(
-      AllowanceControls controls, long book, long id, Allowance allowance) {
+  private boolean isSelected(long id, Allowance allowance) {
+    return change == null
+        || List.of(Long.toString(id), allowance.holder())
+            .contains(Objects.requireNonNullElse(change.revoked, change.released));
+  }
+
+  private Result applyChange(AllowanceControls controls, long book, long id, Allowance allowance) {
+    String refusal = null;
+    if (change != null && change.revoked != null) {
+      controls.revokeAllowance(book, id);
+    } else if (change != null && allowance.state() == Allowance.State.ACTIVE) {
+      // A restarted holder's new allowances have the same name.
+      refusal = "it is active; use --revoke first";
+    } else if (change != null) {
+      try {
+        controls.releaseAllowance(book, id, List.of());
+      } catch (IllegalArgumentException exception) {
+        refusal = exception.getMessage();
+      }
+    }
+    return new Result(book, id, allowance, refusal);
+  }
+
+  private String formatState(Allowance allowance) {
     if (change == null) {
       return allowance.state().name().toLowerCase(Locale.ROOT);
     }
-    List<String> names = List.of(Long.toString(id), allowance.holder());
-    if (change.revoked != null && names.contains(change.revoked)) {
-      controls.revokeAllowance(book, id);
-      return "revoked";
-    }
-    // A restarted holder's new allowances have the same name.
-    if (change.released != null
-        && names.contains(change.released)
-        && allowance.state() != Allowance.State.ACTIVE) {
-      controls.releaseAllowance(book, id, List.of());
-      return "released";
-    }
-    return null;
+    return change.revoked != null ? "revoked" : "released";
   }
 }

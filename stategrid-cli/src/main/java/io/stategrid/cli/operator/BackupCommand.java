@@ -7,6 +7,7 @@ import io.stategrid.internal.backup.PartitionReader;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.risk.Firm;
+import io.stategrid.risk.ImportState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -76,12 +77,21 @@ public final class BackupCommand extends ClusterCommand {
         Instant.ofEpochMilli(manifest.startTimeMs()).truncatedTo(ChronoUnit.SECONDS));
   }
 
+  private PartitionReader createReader(EmbeddedGrid grid, TableFilter tables) {
+    return new PartitionReader(grid, grid.getNode().getExportAgent(), tables, getTimeout());
+  }
+
   private void savePartitions(ClusterConnection connection, BackupWriter writer, PrintWriter output)
       throws IOException, InterruptedException {
     EmbeddedGrid grid = connection.awaitReady(connection.startEmptyMember());
-    PartitionReader reader =
-        new PartitionReader(grid, grid.getNode().getExportAgent(), TableFilter.ALL, getTimeout());
+    PartitionReader reader = createReader(grid, TableFilter.ALL);
     try {
+      // An import completes after its books have their rows, so the completions are read first.
+      int importTableId = ImportState.TABLE.getId();
+      writer.readEarlyRows(
+          createReader(grid, TableFilter.ofTable(importTableId)),
+          ImportState.ROUTING_KEY,
+          importTableId);
       // An id gets its name before any book stores it, so the names are saved last.
       writer.savePartitions(
           reader,

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
     name = "halt",
     description =
         "Refuses the new orders of a book, a desk or the firm. It cancels no order, and blocks no"
-            + " fill.")
+            + " fill. Exits with 1 for a desk without books.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class HaltCommand extends ControlCommand {
   @ArgGroup(multiplicity = "1")
@@ -31,6 +31,14 @@ public final class HaltCommand extends ControlCommand {
     RiskScope scope = scopeOptions.getScope(session.registry());
     session.controls().haltScope(scope, reason, isReduceOnly);
     session.printHalts(scope);
+    if (scope.kind() == RiskScope.Kind.DESK && session.controls().listBooks(scope).isEmpty()) {
+      session
+          .output()
+          .printf(
+              "%s has no books, so this halt stops no order until one is added.%n",
+              session.formatScope(scope));
+      return EXIT_NEGATIVE;
+    }
     return 0;
   }
 }

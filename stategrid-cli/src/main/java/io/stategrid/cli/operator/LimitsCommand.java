@@ -5,9 +5,17 @@ import static java.util.stream.Collectors.joining;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.LimitChange;
 import io.stategrid.risk.LimitUsage;
+import io.stategrid.risk.PartitionSweep;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
+import io.stategrid.risk.WorstCases;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -26,18 +34,45 @@ public final class LimitsCommand extends ControlCommand {
     RiskScope scope =
         scopeOptions == null ? RiskScope.FIRM : scopeOptions.getScope(session.registry());
     session.printBindingHalts(scope);
-    printUsage(session, scope);
+    Set<Integer> missedIds =
+        scope.kind() == RiskScope.Kind.BOOK ? Set.of() : findUnreadablePartitions(session, scope);
+    printUsage(session, scope, missedIds);
     if (scope.equals(RiskScope.FIRM)) {
-      for (RiskScope desk : session.controls().listDesks()) {
+      List<RiskScope> desks = new ArrayList<>(session.controls().listDesks());
+      desks.addAll(session.controls().listEmptyDesks());
+      for (RiskScope desk : desks) {
         session.printHalts(desk);
-        printUsage(session, desk);
+        printUsage(session, desk, missedIds);
       }
     }
+    session.checkMissedPartitions(missedIds);
     return 0;
   }
 
-  private static void printUsage(Session session, RiskScope scope) {
-    LimitUsage usage = session.controls().getUsage(scope);
+  /** Reads one book of each partition. */
+  private static Set<Integer> findUnreadablePartitions(Session session, RiskScope parent) {
+    Map<Integer, Long> booksByPartitionId = new HashMap<>();
+    for (long book : session.controls().listBooks(parent)) {
+      booksByPartitionId.put(session.grid().getPartitionId(book), book);
+    }
+    return PartitionSweep.forEachPartition(
+        session.grid(),
+        booksByPartitionId::containsKey,
+        partitionId ->
+            session
+                .controls()
+                .needsVerification(Objects.requireNonNull(booksByPartitionId.get(partitionId))));
+  }
+
+  private static void printUsage(Session session, RiskScope scope, Set<Integer> missedIds) {
+    boolean isKnown =
+        missedIds.isEmpty()
+            || session.controls().listBooks(scope).stream()
+                .map(session.grid()::getPartitionId)
+                .noneMatch(missedIds::contains);
+    LimitUsage usage =
+        isKnown ? session.controls().getUsage(scope) : session.controls().getParentLimits(scope);
+    WorstCases worstCases = usage.worstCases();
     session
         .output()
         .printf(
@@ -45,9 +80,9 @@ public final class LimitsCommand extends ControlCommand {
             session.formatScope(scope),
             formatLimit(usage.netLimit()),
             formatLimit(usage.grossLimit()),
-            formatAmount(usage.worstCases().longAmount()),
-            formatAmount(usage.worstCases().shortAmount()),
-            usage.hasGrossAmount() ? formatAmount(usage.worstCases().grossAmount()) : "unknown");
+            isKnown ? formatAmount(worstCases.longAmount()) : "unknown",
+            isKnown ? formatAmount(worstCases.shortAmount()) : "unknown",
+            isKnown && usage.hasGrossAmount() ? formatAmount(worstCases.grossAmount()) : "unknown");
     if (scope.kind() == RiskScope.Kind.BOOK) {
       printBookLimits(session, scope.id(), usage);
     } else {

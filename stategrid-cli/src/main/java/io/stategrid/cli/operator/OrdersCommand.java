@@ -1,13 +1,14 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.RowHandler;
 import io.stategrid.Table;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.RiskScope;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -30,16 +31,12 @@ public final class OrdersCommand extends ControlCommand {
   int executeSession(Session session) {
     RiskScope scope =
         scopeOptions == null ? RiskScope.FIRM : scopeOptions.getScope(session.registry());
-    List<ListedOrder> orders = new ArrayList<>();
-    RowHandler<OpenOrder> handler =
-        (book, row) -> orders.add(new ListedOrder(book, row.getStringKey(), row.get()));
-    if (scope.equals(RiskScope.FIRM)) {
-      session.grid().scanTable(OpenOrder.TABLE, handler);
-    } else {
-      for (long book : session.controls().listBooks(scope)) {
-        session.grid().scan(book, OpenOrder.TABLE).forEachRow(OpenOrder.TABLE, handler);
-      }
-    }
+    List<ListedOrder> orders = Collections.synchronizedList(new ArrayList<>());
+    Set<Integer> missedIds =
+        session.scanBooks(
+            scope,
+            OpenOrder.TABLE,
+            (book, row) -> orders.add(new ListedOrder(book, row.getStringKey(), row.get())));
     orders.sort(Comparator.comparingLong(ListedOrder::book).thenComparing(ListedOrder::orderId));
     for (ListedOrder listed : orders) {
       OpenOrder order = listed.order();
@@ -55,6 +52,7 @@ public final class OrdersCommand extends ControlCommand {
               listed.orderId().replaceAll("\\p{Cc}", "?"));
     }
     session.output().printf("%d orders are reserved.%n", orders.size());
+    session.checkMissedPartitions(missedIds);
     return 0;
   }
 }

@@ -125,6 +125,9 @@ public final class ReconcileCommand extends ClusterCommand {
             run.clearHalts();
           }
           if (confirmsLoss) {
+            if (books.isEmpty()) {
+              run.confirmLossForNewBooks();
+            }
             run.confirmLoss();
           }
           if (confirmsBooks) {

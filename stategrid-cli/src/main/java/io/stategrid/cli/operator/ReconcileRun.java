@@ -21,6 +21,7 @@ import io.stategrid.risk.OrderHistory;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.risk.RiskStatus;
@@ -102,6 +103,16 @@ final class ReconcileRun {
           book,
           mayHaveOrders && limit != null && OrderHistory.mayHaveOrders(grid, book, limit));
     });
+  }
+
+  void confirmLossForNewBooks() {
+    List<Long> lostBooks = new RiskControls(grid).confirmLoss();
+    if (!lostBooks.isEmpty()) {
+      output.printf(
+          "These books were lost entirely. Create or import each again, and repeat --confirm-loss:"
+              + " %s%n",
+          registry.formatIds(lostBooks));
+    }
   }
 
   void confirmLoss() {

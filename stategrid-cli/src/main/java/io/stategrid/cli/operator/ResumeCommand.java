@@ -31,7 +31,7 @@ public final class ResumeCommand extends ControlCommand {
     String name = session.formatScope(scope);
     String selectedReason = reason;
     if (selectedReason == null) {
-      List<Halt> halts = session.controls().listHalts(scope);
+      List<Halt> halts = session.listHalts(scope);
       if (halts.size() > 1) {
         session.printHalts(scope);
         throw new IllegalArgumentException(
@@ -40,6 +40,9 @@ public final class ResumeCommand extends ControlCommand {
       selectedReason = halts.isEmpty() ? null : halts.getFirst().reason();
     }
     if (selectedReason == null) {
+      if (scope.equals(RiskScope.FIRM) && session.controls().completeFirmResumption()) {
+        session.output().println("Cleared the firm's halt in the books that had been missed.");
+      }
       session.output().printf("%s has no halt.%n", name);
     } else if (session.controls().resumeScope(scope, selectedReason)) {
       session.output().printf("Cleared the halt of %s: %s%n", name, selectedReason);

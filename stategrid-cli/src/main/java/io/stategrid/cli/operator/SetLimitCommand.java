@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
@@ -63,9 +64,17 @@ public final class SetLimitCommand extends ControlCommand {
       split = ",",
       paramLabel = "BOOK",
       description =
-          "Moves books to the desk, which this creates, or lists them in the firm. They then reject"
-              + " RESERVE and RESERVE_ORDER, and need an OrderChecker, which the gateway uses.")
+          "Adds books to the desk, which this creates, or to the firm. No book leaves its desk."
+              + " They then reject RESERVE and RESERVE_ORDER, and need an OrderChecker, which the"
+              + " gateway uses.")
   List<String> addedBooks = new ArrayList<>();
+
+  @Option(
+      names = "--move-books",
+      split = ",",
+      paramLabel = "BOOK",
+      description = "Works as --add-books, but takes each book out of its desk.")
+  List<String> movedBooks = new ArrayList<>();
 
   @Option(
       names = "--remove-books",
@@ -76,7 +85,9 @@ public final class SetLimitCommand extends ControlCommand {
 
   @Option(
       names = "--detach",
-      description = "Lets a removed book grant RESERVE and RESERVE_ORDER again.")
+      description =
+          "Lets a book outside the hierarchy grant RESERVE and RESERVE_ORDER, which no parent's"
+              + " limit covers.")
   boolean detachesBook;
 
   @Override
@@ -84,6 +95,13 @@ public final class SetLimitCommand extends ControlCommand {
     Registry registry = session.registry();
     LimitChange change = parseChange(registry);
     String book = scopeOptions.book;
+    if (book != null
+        && !createsBook
+        && !Registry.isId(book)
+        && registry.findId(NameKind.BOOK, book) == null) {
+      throw new IllegalArgumentException(
+          "book=%s is not a registered name; pass --create for a new book".formatted(book));
+    }
     if ((createsBook || detachesBook) && book == null) {
       throw new IllegalArgumentException("--create and --detach need --book");
     }
@@ -93,8 +111,11 @@ public final class SetLimitCommand extends ControlCommand {
     if (createsBook && book != null) {
       scope = createBook(session, book);
     } else if (scopeOptions.desk != null
-        && !addedBooks.isEmpty()
+        && addedBooks.size() + movedBooks.size() > 0
         && !Registry.isId(scopeOptions.desk)) {
+      if (registry.findId(NameKind.DESK, scopeOptions.desk) == null) {
+        session.controls().checkNewDesk(change);
+      }
       scope = RiskScope.ofDesk(registry.registerDesk(scopeOptions.desk));
     } else {
       scope = scopeOptions.getScope(registry);
@@ -102,14 +123,36 @@ public final class SetLimitCommand extends ControlCommand {
     if (detachesBook) {
       session.controls().detachBook(scope.id());
     }
+    List<String> moves = describeMoves(session, scope);
     session.controls().changeLimits(scope, change);
+    moves.forEach(session.output()::println);
     session.output().printf("Changed %s.%n", session.formatScope(scope));
     return 0;
   }
 
+  private List<String> describeMoves(Session session, RiskScope target) {
+    List<String> moves = new ArrayList<>();
+    for (long book : parseBooks(session.registry(), movedBooks)) {
+      RiskScope source = session.controls().findParent(book);
+      if (source != null && !source.equals(target)) {
+        moves.add(
+            "Moved %s from %s to %s."
+                .formatted(
+                    session.formatScope(RiskScope.ofBook(book)),
+                    session.formatScope(source),
+                    session.formatScope(target)));
+      }
+    }
+    return moves;
+  }
+
+  private static List<Long> parseBooks(Registry registry, List<String> names) {
+    return names.stream().map(name -> registry.getBookId(name.strip())).toList();
+  }
+
   private LimitChange parseChange(Registry registry) {
     if (Stream.of(netText, grossText, maxOrderText, collarText).allMatch(Objects::isNull)
-        && Stream.of(positionTexts, addedBooks, removedBooks).allMatch(List::isEmpty)
+        && Stream.of(positionTexts, addedBooks, movedBooks, removedBooks).allMatch(List::isEmpty)
         && !detachesBook) {
       throw new IllegalArgumentException(
           "pass a value to change, such as --net; 'stategrid limits' shows them");
@@ -136,8 +179,9 @@ public final class SetLimitCommand extends ControlCommand {
           quantity -> change.setEncodedPositionLimit(instrument, quantity));
     }
     return change
-        .addBooks(addedBooks.stream().map(name -> registry.getBookId(name.strip())).toList())
-        .removeBooks(removedBooks.stream().map(name -> registry.getBookId(name.strip())).toList());
+        .addBooks(parseBooks(registry, addedBooks))
+        .moveBooks(parseBooks(registry, movedBooks))
+        .removeBooks(parseBooks(registry, removedBooks));
   }
 
   private RiskScope createBook(Session session, String name) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Grid;
+import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
@@ -154,6 +155,37 @@ class ControlCommandsTest {
   }
 
   @Test
+  void bookLeavesItsDeskOnlyByMove() {
+    runCommand("set-limit --firm --add-books EQ-1").assertMatches(0);
+    runCommand("set-limit --desk Equites --add-books EQ-1")
+        .assertMatches(2, "book=EQ-1 is in desk=Equities");
+    runCommand("limits --desk Equites").assertMatches(2, "not a registered name");
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("a", "11", "100"));
+    runCommand("set-limit --desk Rates --move-books EQ-1")
+        .assertMatches(0, "Moved book=EQ-1 from desk=Equities to desk=Rates");
+    runCommand("set-limit --desk Equities --remove-books EQ-1")
+        .assertMatches(2, "the removed book=EQ-1");
+    runCommand("halt --desk Equities --reason news").assertMatches(1, "is halted", "has no books");
+    runCommand("limits")
+        .assertMatches(0, "desk=Equities is halted", "desk=Equities net_limit=50000");
+    assertEquals(RiskStatus.APPLIED, reserveOrder("b", "11", "100"));
+    runCommand("set-limit --desk Equities --move-books EQ-1").assertMatches(0);
+    assertEquals(RiskStatus.HALTED, reserveOrder("c", "1", "100"));
+  }
+
+  @Test
+  void firmHaltBindsBookThatIsCreatedLater() {
+    runCommand("halt --firm --reason outage").assertMatches(0);
+    Grid grid = cluster.members.getMember(1);
+    grid.update(RiskModel.CREATE_BOOK, 5, new AmountArguments(10)).getValueOrThrow();
+    assertEquals(
+        RiskStatus.HALTED,
+        grid.update(RiskModel.RESERVE, 5, new AmountArguments(1)).value().status());
+    runCommand("resume --firm").assertMatches(0);
+    grid.update(RiskModel.RESERVE, 5, new AmountArguments(1)).getValueOrThrow();
+  }
+
+  @Test
   void revokesAndReleasesAllowanceOfCrashedProcess() throws InterruptedException {
     OrderChecker holder = new OrderChecker(cluster.members.getMember(2));
     long id = holder.openAllowance(book, "gateway-1", 2000_0000);
@@ -161,7 +193,7 @@ class ControlCommandsTest {
     cluster.members.crash(2);
     cluster.members.restartStoppedMembers();
     assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("a", "10", "100"));
-    runCommand("allowances --release gateway-1").assertMatches(1, "0 allowances");
+    runCommand("allowances --release gateway-1").assertMatches(1, "0 allowances", "--revoke first");
     runCommand("allowances --desk Equities --revoke gateway-1").assertMatches(0, "state=revoked");
     runCommand("allowances --book EQ-1 --release " + id).assertMatches(0, "state=released");
     assertEquals(RiskStatus.APPLIED, reserveOrder("b", "10", "100"));

@@ -7,6 +7,7 @@ import io.stategrid.internal.backup.BackupManifest.Block;
 import io.stategrid.internal.backup.BackupManifest.Partition;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.protocol.Partitioner;
+import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.StoredTimes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the files of one backup. Closing it deletes them, unless the manifest is written. */
@@ -40,23 +42,54 @@ public final class BackupWriter implements AutoCloseable {
     int rowCount;
   }
 
+  /** The {@link RowRecord}s that a table had under a routing key before any partition was read. */
+  private record EarlyRows(int partitionId, long routingKey, int tableId, List<byte[]> records) {}
+
   private final Path directory;
-  private final boolean isNewDirectory;
+
+  /** The directories that this writer has created. */
+  private final List<Path> newDirectories = new ArrayList<>();
+
   private final List<Path> createdPaths = new ArrayList<>();
   private final Map<Integer, Partition> partitionsById = new TreeMap<>();
   private @Nullable FileChannel file;
+  private @Nullable EarlyRows earlyRows;
   private boolean isComplete;
 
   /** Creates {@code directory}, unless it exists and is empty. */
   public BackupWriter(Path directory) throws IOException {
     this.directory = directory;
-    isNewDirectory = Files.notExists(directory);
-    if (isNewDirectory) {
+    for (Path path = directory.toAbsolutePath();
+        path != null && Files.notExists(path);
+        path = path.getParent()) {
+      newDirectories.add(path);
+    }
+    if (!newDirectories.isEmpty()) {
       Files.createDirectories(directory);
     } else if (!isEmptyDirectory(directory)) {
       throw new IllegalArgumentException(
           directory + " exists and is not an empty directory; a backup overwrites nothing");
     }
+  }
+
+  /**
+   * Reads the rows of a table without a retention under {@code routingKey}. {@link #savePartitions}
+   * saves these in place of the later ones, so they are the oldest of the backup.
+   */
+  public void readEarlyRows(PartitionReader reader, long routingKey, int tableId)
+      throws IOException {
+    int partitionId = Partitioner.getPartitionId(routingKey, reader.getPartitionCount());
+    List<byte[]> records = new ArrayList<>();
+    reader.readPartitions(
+        List.of(partitionId),
+        (key, _, row, offset, length) -> {
+          if (key == routingKey && RowRecord.getTableId(row, offset) == tableId) {
+            byte[] record = new byte[length];
+            row.getBytes(offset, record);
+            records.add(record);
+          }
+        });
+    earlyRows = new EarlyRows(partitionId, routingKey, tableId, records);
   }
 
   /**
@@ -91,15 +124,12 @@ public final class BackupWriter implements AutoCloseable {
     byte[] bytes = manifest.encode();
     createFile(temporaryPath);
     writeBytes(bytes, bytes.length);
-    closeFile();
-    for (Path created : createdPaths) {
-      syncPath(created);
-    }
+    finishFile();
     syncPath(directory);
     createdPaths.add(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE));
     syncPath(directory);
-    if (isNewDirectory) {
-      syncPath(directory.resolve(".."));
+    for (Path newDirectory : newDirectories) {
+      syncPath(newDirectory.resolve(".."));
     }
     isComplete = true;
     return manifest;
@@ -114,7 +144,7 @@ public final class BackupWriter implements AutoCloseable {
     for (Path path : createdPaths.reversed()) {
       Files.deleteIfExists(path);
     }
-    if (isNewDirectory && isEmptyDirectory(directory)) {
+    if (!newDirectories.isEmpty() && isEmptyDirectory(directory)) {
       Files.delete(directory);
     }
   }
@@ -154,6 +184,12 @@ public final class BackupWriter implements AutoCloseable {
     }
   }
 
+  /** Syncs through the writing descriptor: a later one need not report a write-back error. */
+  private void finishFile() throws IOException {
+    Objects.requireNonNull(file).force(true);
+    closeFile();
+  }
+
   private void closeFile() throws IOException {
     if (file != null) {
       file.close();
@@ -182,12 +218,26 @@ public final class BackupWriter implements AutoCloseable {
           new Partition(
               version, newTimes.getRecordedTimeMs(), newTimes.getRecordedWallTimeMs(), blocks));
       createFile(BackupManifest.getPartitionPath(directory, partitionId));
+      if (earlyRows != null && earlyRows.partitionId() == partitionId) {
+        for (byte[] record : earlyRows.records()) {
+          addRow(0, earlyRows.routingKey(), new UnsafeBuffer(record), 0, record.length);
+        }
+      }
     }
 
     @Override
     public void acceptRow(long routingKey, long version, DirectBuffer row, int offset, int length)
         throws IOException {
-      long ageMs = roundAgeDown(Objects.requireNonNull(times).getMinAgeMs(version));
+      if (earlyRows == null
+          || routingKey != earlyRows.routingKey()
+          || RowRecord.getTableId(row, offset) != earlyRows.tableId()) {
+        long ageMs = roundAgeDown(Objects.requireNonNull(times).getMinAgeMs(version));
+        addRow(ageMs, routingKey, row, offset, length);
+      }
+    }
+
+    private void addRow(long ageMs, long routingKey, DirectBuffer row, int offset, int length)
+        throws IOException {
       BlockBuffer buffer = buffersByAge.computeIfAbsent(ageMs, (long _) -> new BlockBuffer());
       if (buffer.length + Long.BYTES + length > BackupManifest.MAX_BLOCK_LENGTH) {
         writeBlock(ageMs, buffer);
@@ -204,7 +254,7 @@ public final class BackupWriter implements AutoCloseable {
         writeBlock(entry.getKey(), entry.getValue());
       }
       buffersByAge.clear();
-      closeFile();
+      finishFile();
       progressListener.accept(partitionsById.size());
     }
 

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   /** The catalog of a cluster that has admitted no member since it began to keep one. */
-  public static final Catalog EMPTY = new Catalog(0, Map.of(), List.of(), List.of(), List.of(), 0);
+  public static final Catalog EMPTY =
+      new Catalog(0, Map.of(), List.of(), List.of(), List.of(), 0, Map.of());
 
   /** The limit of the encoded length in bytes. Every voter saves the catalog with each commit. */
   public static final int MAX_LENGTH = 1 << 20;
@@ -34,6 +35,7 @@ public final class Catalog {
   private final Map<Integer, ProcessorDeclaration> processorsById = new LinkedHashMap<>();
   private final List<Integer> ignoredTableIds;
   private final long restoreId;
+  private final Map<String, Long> clusterValues;
   private final byte[] encoded;
 
   Catalog(
@@ -42,7 +44,9 @@ public final class Catalog {
       Collection<TableDeclaration> tables,
       Collection<ProcessorDeclaration> processors,
       Collection<Integer> ignoredTableIds,
-      long restoreId) {
+      long restoreId,
+      Map<String, Long> clusterValues) {
+    this.clusterValues = Map.copyOf(clusterValues);
     this.restoreId = restoreId;
     this.revision = revision;
     this.settings = Collections.unmodifiableMap(new TreeMap<>(settings));
@@ -70,7 +74,8 @@ public final class Catalog {
         config.getTables().stream().map(TableDeclaration::of).toList(),
         config.getProcessors().stream().map(ProcessorDeclaration::of).toList(),
         List.of(),
-        0);
+        0,
+        Map.of());
   }
 
   /**
@@ -78,12 +83,22 @@ public final class Catalog {
    * the tables: the new members declare their own settings and processors.
    */
   public Catalog createForRestore(long backupId) {
-    return new Catalog(0, Map.of(), getTables(), List.of(), ignoredTableIds, backupId);
+    return new Catalog(0, Map.of(), getTables(), List.of(), ignoredTableIds, backupId, Map.of());
   }
 
   /** Returns the id of the backup that is being restored, or 0. Until then no application joins. */
   public long getRestoreId() {
     return restoreId;
+  }
+
+  /** Returns the value with this name, or 0. Allocates nothing. */
+  public long getClusterValue(String name) {
+    Long value = clusterValues.get(name);
+    return value == null ? 0 : value;
+  }
+
+  Map<String, Long> getClusterValues() {
+    return clusterValues;
   }
 
   /** Returns the number of changes that operators have made. */

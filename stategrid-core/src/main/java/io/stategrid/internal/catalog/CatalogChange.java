@@ -5,17 +5,21 @@ import io.stategrid.internal.consensus.WireWriter;
 import io.stategrid.internal.schema.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /**
  * An operator's change of the catalog, encoded in the order of its components.
  *
- * @param name the processor or the table
- * @param value the processor's version or 0 for all, the retention in nanoseconds, the table id, or
- *     the backup id
+ * @param name the processor, the table or the cluster value
+ * @param value the processor's version or 0 for all, the retention in nanoseconds, the table id,
+ *     the backup id, or the new cluster value
  */
 public record CatalogChange(Kind kind, String name, long value) {
+  private static final int MAX_CLUSTER_VALUE_COUNT = 64;
+  private static final int MAX_CLUSTER_VALUE_NAME_LENGTH = 100;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What the operator asks for. */
@@ -24,7 +28,8 @@ public record CatalogChange(Kind kind, String name, long value) {
     REINSTATE_PROCESSOR,
     SET_RETENTION,
     IGNORE_TABLE,
-    END_RESTORE
+    END_RESTORE,
+    SET_CLUSTER_VALUE
   }
 
   /** Returns a change that retires or reinstates one version of a processor, or else all. */
@@ -52,6 +57,14 @@ public record CatalogChange(Kind kind, String name, long value) {
     return new CatalogChange(Kind.END_RESTORE, "", backupId);
   }
 
+  public static CatalogChange setClusterValue(String name, long value) {
+    if (name.isEmpty() || name.length() > MAX_CLUSTER_VALUE_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "name must have 1 to " + MAX_CLUSTER_VALUE_NAME_LENGTH + " characters");
+    }
+    return new CatalogChange(Kind.SET_CLUSTER_VALUE, name, value);
+  }
+
   /**
    * Returns the next revision of {@code catalog}, or {@code catalog} if it has this change already.
    *
@@ -76,14 +89,32 @@ public record CatalogChange(Kind kind, String name, long value) {
     List<ProcessorDeclaration> processors = new ArrayList<>(catalog.getProcessors());
     List<Integer> ignoredTableIds = new ArrayList<>(catalog.getIgnoredTableIds());
     long restoreId = catalog.getRestoreId();
+    Map<String, Long> clusterValues = new HashMap<>(catalog.getClusterValues());
     switch (kind) {
       case RETIRE_PROCESSOR, REINSTATE_PROCESSOR -> changeProcessors(processors);
       case SET_RETENTION -> changeTable(tables);
       case IGNORE_TABLE -> ignoredTableIds.add((int) value);
       case END_RESTORE -> restoreId = restoreId == value ? 0 : restoreId;
+      case SET_CLUSTER_VALUE -> changeClusterValue(clusterValues);
     }
     return new Catalog(
-        revision, catalog.getSettings(), tables, processors, ignoredTableIds, restoreId);
+        revision,
+        catalog.getSettings(),
+        tables,
+        processors,
+        ignoredTableIds,
+        restoreId,
+        clusterValues);
+  }
+
+  private void changeClusterValue(Map<String, Long> clusterValues) {
+    clusterValues.put(name, value);
+    clusterValues.remove(name, 0L);
+    if (clusterValues.size() > MAX_CLUSTER_VALUE_COUNT) {
+      throw new IllegalArgumentException(
+          "name=%s would exceed the limit of %d cluster values other than 0"
+              .formatted(name, MAX_CLUSTER_VALUE_COUNT));
+    }
   }
 
   private void changeProcessors(List<ProcessorDeclaration> processors) {

@@ -11,13 +11,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The format of a {@link Catalog}, on disk and in messages. Numbers without a type are varints.
  *
  * <pre>
  * catalog:   length | formatVersion u8 | revision | count | (name | value)* | count | table*
- *            | count | processor* | count | ignoredTableId* | restoreId (only during a restore)
+ *            | count | processor* | count | ignoredTableId*
+ *            | restoreId (only during a restore, or before cluster values)
+ *            | count | (name | value)* (the cluster values; absent if there are none)
  * table:     name | isCopied u8 | retentionNs (0 = none) | layout
  * processor: name | version | layout | layout | isRetired u8
  * layout:    count | (name | kind | decimalPlaces | count | constantName*)*
@@ -53,8 +56,14 @@ public final class CatalogCodec {
     writer.writeList(
         List.copyOf(catalog.getProcessors()), processor -> writeProcessor(writer, processor));
     writer.writeList(catalog.getIgnoredTableIds(), tableId -> writer.writeVarint(tableId));
-    if (catalog.getRestoreId() != 0) {
+    boolean hasClusterValues = !catalog.getClusterValues().isEmpty();
+    if (catalog.getRestoreId() != 0 || hasClusterValues) {
       writer.writeVarint(catalog.getRestoreId());
+    }
+    if (hasClusterValues) {
+      writer.writeList(
+          List.copyOf(new TreeMap<>(catalog.getClusterValues()).entrySet()),
+          entry -> writer.writeString(entry.getKey()).writeVarint(entry.getValue()));
     }
     return writer.toByteArray();
   }
@@ -76,7 +85,16 @@ public final class CatalogCodec {
         reader.readList(() -> readTable(reader)),
         reader.readList(() -> readProcessor(reader)),
         reader.readList(() -> readTableId(reader)),
-        reader.hasRemaining() ? reader.readVarint() : 0);
+        reader.hasRemaining() ? reader.readVarint() : 0,
+        reader.hasRemaining() ? readClusterValues(reader) : Map.of());
+  }
+
+  private static Map<String, Long> readClusterValues(WireReader reader) {
+    Map<String, Long> values = new HashMap<>();
+    reader
+        .readList(() -> Map.entry(reader.readString(), reader.readVarint()))
+        .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+    return values;
   }
 
   private static void writeTable(WireWriter writer, TableDeclaration table) {

@@ -127,7 +127,8 @@ public final class CatalogMerger {
             tablesById.values(),
             processorsById.values(),
             catalog.getIgnoredTableIds(),
-            catalog.getRestoreId());
+            catalog.getRestoreId(),
+            catalog.getClusterValues());
     if (merged.getEncoded().length > Catalog.MAX_LENGTH) {
       addConflict(
           "what would need length=" + merged.getEncoded().length,

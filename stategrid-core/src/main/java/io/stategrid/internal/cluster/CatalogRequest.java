@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param change null to read only
  */
 record CatalogRequest(long requestId, int revision, @Nullable CatalogChange change) {
+  /** The id of a member's request. It gets no reply, because members receive every commit. */
+  static final long MEMBER_REQUEST_ID = Long.MIN_VALUE;
+
   /**
    * A member's answer, encoded in the order of its components.
    *

@@ -5,6 +5,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.GridException;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.catalog.Catalog;
+import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.cluster.ControlChannel.Message;
 import io.stategrid.internal.cluster.ControlChannel.MessageType;
@@ -386,6 +387,22 @@ public final class ClusterAgent {
   /** Returns the hosts to which this member's direct link does not carry long messages. */
   public List<String> getFaultyLinkHostNames() {
     return linkReporter.getFaultyLinkHostNames();
+  }
+
+  /** Returns the newest committed catalog that this member knows. */
+  public Catalog getCatalog() {
+    ClusterRecord record = view.getRecord();
+    return record == null ? Catalog.EMPTY : record.state().catalog();
+  }
+
+  /** Asks the coordinator once to apply {@code change} to {@code revision}. Agent thread only. */
+  public void requestCatalogChange(int revision, CatalogChange change) {
+    Voter coordinator = heartbeats.getCoordinator(activeNs);
+    if (coordinator != null) {
+      CatalogRequest request =
+          new CatalogRequest(CatalogRequest.MEMBER_REQUEST_ID, revision, change);
+      channel.send(coordinator.address(), MessageType.CATALOG_REQUEST, request::write);
+    }
   }
 
   /** Returns this member's view of the cluster. */

@@ -57,6 +57,9 @@ final class OperatorServer {
     if (record != null && request.change() != null) {
       localCoordinator.get().onCatalogRequest(request, nowNs);
     }
+    if (request.requestId() == CatalogRequest.MEMBER_REQUEST_ID) {
+      return;
+    }
     CatalogRequest.Reply reply =
         new CatalogRequest.Reply(
             request.requestId(),

@@ -36,6 +36,11 @@ final class ContextHandle implements ProcessorContext {
   }
 
   @Override
+  public long getClusterValue(String name) {
+    return getInvocation().getClusterValue(name);
+  }
+
+  @Override
   public long getLossEpoch() {
     return getInvocation().getLossEpoch();
   }

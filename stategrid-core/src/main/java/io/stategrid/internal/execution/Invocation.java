@@ -5,6 +5,7 @@ import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.schema.CallLoan;
@@ -98,6 +99,7 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private long lossEpoch;
+  private Catalog catalog = Catalog.EMPTY;
   private boolean reusesHandles;
   private boolean isRejected;
   private boolean hasWideCall;
@@ -298,6 +300,15 @@ final class Invocation implements ProcessorContext {
 
   void setLossEpoch(long lossEpoch) {
     this.lossEpoch = lossEpoch;
+  }
+
+  void setCatalog(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  @Override
+  public long getClusterValue(String name) {
+    return catalog.getClusterValue(name);
   }
 
   @Override

@@ -153,6 +153,7 @@ public final class ProcessorRunner {
     watchdog.setMembers(state.members());
     quarantine.onClusterState(state);
     invocation.setLossEpoch(state.lossEpoch());
+    invocation.setCatalog(state.catalog());
   }
 
   /** Adds the rows that a request will probably access to the prefetcher of {@code rows}. */

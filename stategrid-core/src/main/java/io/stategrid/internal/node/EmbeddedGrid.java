@@ -20,6 +20,7 @@ import io.stategrid.UpdateSession;
 import io.stategrid.VersionToken;
 import io.stategrid.internal.backup.AgentCaller;
 import io.stategrid.internal.caller.GuardedThread;
+import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
 import io.stategrid.internal.platform.Platform;
@@ -339,6 +340,21 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
   @Override
   public int getPartitionId(long routingKey) {
     return node.getPartitionId(routingKey);
+  }
+
+  @Override
+  public long getClusterValue(String name) {
+    return node.getClusterAgent().getCatalog().getClusterValue(name);
+  }
+
+  @Override
+  public boolean compareAndSetClusterValue(String name, long expectedValue, long newValue) {
+    return ClusterValueWriter.compareAndSet(
+        this,
+        node.getClusterAgent(),
+        CatalogChange.setClusterValue(name, newValue),
+        expectedValue,
+        config.getUpdateTimeout());
   }
 
   @Override

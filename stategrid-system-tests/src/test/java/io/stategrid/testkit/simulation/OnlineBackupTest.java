@@ -41,6 +41,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableBoolean;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
@@ -235,6 +236,33 @@ class OnlineBackupTest {
     createTargetCluster(1, 4);
     restoreBackup(1);
     assertEquals(1, readCell(TOTALS, 0, 0).value());
+  }
+
+  @Test
+  void savesEarlyRowsInPlaceOfLaterOnes() throws IOException {
+    startSourceCluster(1);
+    writeCell(TOTALS, 0, 1, "early");
+    try (BackupWriter writer = new BackupWriter(directory.resolve("backup"))) {
+      writer.readEarlyRows(createReader(), 0, TOTALS.getId());
+      writeCell(TOTALS, 0, 1, "late");
+      writeCell(TOTALS, 0, 2, "late");
+      writeCell(CELLS, 0, 1, "late");
+      writeCell(TOTALS, 1, 1, "late");
+      writer.savePartitions(createReader(), 0, _ -> {});
+      writer.saveManifest(1, "simulation", 0, Catalog.of(cluster.createConfig(operator)));
+    }
+
+    createTargetCluster(1, 4);
+    restoreBackup(1);
+    assertEquals(
+        List.of("early", "", "late", "late"),
+        Stream.of(
+                readCell(TOTALS, 0, 1),
+                readCell(TOTALS, 0, 2),
+                readCell(CELLS, 0, 1),
+                readCell(TOTALS, 1, 1))
+            .map(Cell::text)
+            .toList());
   }
 
   @Test

@@ -1,0 +1,14 @@
+# The firm's halt missed the unlisted books of an unavailable partition
+
+**Found by** the project's own list of known issues; independent, model-run testing ranked it as a wrong answer.
+
+**Symptom.** The command exited with 2, and those books granted `RESERVE_ORDER` from their partition's return until somebody repeated it.
+
+**Cause.** The halt reached a book only as an update of that book.
+
+**Fix.** [The firm's guard](../decisions/firm-guard.md) is part of the cluster state, which appoints the partition's next primary.
+A primary that keeps its backups but is cut off from the coordinator learns it only when they reconnect; no message can reach it earlier. So the command still exits with 2, and names the partition.
+
+**Cost.** A firm's halt also commits one change of the cluster state, and probes each partition once.
+
+**Test.** `OutageCommandsTest.firmHaltBindsBookWhosePartitionReturns`; `FirmControlsTest.firmHaltBindsUnavailableBookWithoutRepetition`.

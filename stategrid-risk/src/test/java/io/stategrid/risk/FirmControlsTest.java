@@ -1,0 +1,164 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.InMemoryFirm.DESK;
+import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
+import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
+import static io.stategrid.risk.RiskScope.FIRM;
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.GridException;
+import io.stategrid.risk.InMemoryCluster.Backup;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the hierarchy and the firm's halts bind, also after an outage or a loss. */
+@Timeout(60)
+class FirmControlsTest {
+  private final InMemoryFirm firm = new InMemoryFirm();
+  private final RiskControls controls = firm.controls;
+
+  @Test
+  void addingBookToFirmLeavesItInItsDesk() {
+    controls.changeLimits(DESK, new LimitChange().setNetLimit(LOW_LIMIT));
+    controls.changeLimits(FIRM, new LimitChange().addBooks(List.of(1L, 3L)));
+    assertEquals(DESK, controls.findParent(1));
+    assertEquals(FIRM, controls.findParent(3));
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, firm.reserveWithChecker(1));
+  }
+
+  @Test
+  void onlyMoveTakesBookOutOfItsDesk() {
+    IllegalArgumentException refusal =
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> controls.changeLimits(OTHER_DESK, new LimitChange().addBooks(List.of(3L, 1L))));
+    assertTrue(refusal.getMessage().startsWith("book=1 is in desk=1"), refusal.getMessage());
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+    controls.changeLimits(OTHER_DESK, new LimitChange().moveBooks(List.of(1L)));
+    assertEquals(OTHER_DESK, controls.findParent(1));
+    assertEquals(List.of(DESK), controls.listEmptyDesks());
+  }
+
+  @Test
+  void firmLimitRefusesUnlistedBookUntilItIsDetached() {
+    controls.changeLimits(DESK, new LimitChange().setNetLimit(LOW_LIMIT));
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+    controls.changeLimits(FIRM, new LimitChange().setGrossLimit(LOW_LIMIT));
+    firm.createBook(9);
+    assertEquals(RiskStatus.UNLISTED_BOOK, firm.reserveDirectly(3));
+    assertEquals(RiskStatus.UNLISTED_BOOK, firm.reserveDirectly(9));
+    controls.detachBook(9);
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+    controls.changeLimits(FIRM, new LimitChange().setGrossLimit(LimitChange.NO_LIMIT));
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  void firmHaltBindsBookThatIsCreatedOrDetachedLater() {
+    controls.haltScope(FIRM, "incident", false);
+    firm.createBook(9);
+    controls.changeLimits(DESK, new LimitChange().removeBooks(List.of(1L)));
+    controls.detachBook(1);
+    assertEquals(HALTED, firm.reserveDirectly(9));
+    assertEquals(HALTED, firm.reserveDirectly(1));
+    controls.resumeScope(FIRM, "incident");
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+  }
+
+  @Test
+  void firmHaltBindsUnavailableBookWithoutRepetition() {
+    firm.cluster.unavailableIds.add(InMemoryCluster.getPartitionId(3));
+    assertThrows(GridException.class, () -> controls.haltScope(FIRM, "incident", false));
+    firm.cluster.unavailableIds.clear();
+    assertEquals(HALTED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  void firmHaltReachesBooksWithoutCoordinator() {
+    firm.cluster.hasCoordinator = false;
+    GridException failure =
+        assertThrows(GridException.class, () -> controls.haltScope(FIRM, "incident", false));
+    assertTrue(failure.getMessage().contains("no coordinator"), failure.getMessage());
+    assertEquals(HALTED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  void firmHaltBindsBookWithMostHaltsAndAllOthers() {
+    RiskScope fullBook = RiskScope.ofBook(3);
+    for (int index = 0; index < 64; index++) {
+      controls.haltScope(fullBook, "alert " + index, true);
+    }
+    controls.haltScope(FIRM, "incident", false);
+    controls.listHalts(fullBook).forEach(halt -> controls.resumeScope(fullBook, halt.reason()));
+    assertEquals(HALTED, firm.reserveDirectly(3));
+    assertEquals(HALTED, firm.reserveDirectly(4));
+  }
+
+  @Test
+  void resumptionClearsWhatEarlierOneHasMissed() {
+    controls.haltScope(FIRM, "first", false);
+    firm.cluster.unavailableIds.add(InMemoryCluster.getPartitionId(3));
+    assertThrows(GridException.class, () -> controls.resumeScope(FIRM, "first"));
+    firm.cluster.unavailableIds.clear();
+    controls.haltScope(FIRM, "second", false);
+    controls.resumeScope(FIRM, "second");
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  void firstLimitConfirmsNoLoss() {
+    TradeArguments trade = new TradeArguments(7, 400, 1, "e1", "");
+    firm.grid.update(new RiskModel().getTradeProcessor(), 9, trade).getValueOrThrow();
+    Backup backup = firm.cluster.createBackup();
+    firm.cluster.acceptLoss(_ -> backup, false);
+    controls.resumeScope(FIRM, Halt.LOSS_REASON);
+    firm.createBook(9);
+    assertEquals(UNRECONCILED, firm.reserveDirectly(9));
+    InMemoryFirm.confirmLoss(firm.grid, firm.books);
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+  }
+
+  @Test
+  void bookThatWasLostEntirelyNeedsConfirmation() {
+    long namedBook = new Registry(firm.grid).registerBook("EQ-1");
+    firm.createBook(namedBook);
+    Backup backup = firm.cluster.createBackup();
+    firm.cluster.acceptLoss(id -> id == 0 ? backup : new Backup(Map.of()), true);
+    controls.resumeScope(FIRM, Halt.LOSS_REASON);
+    firm.createBook(3);
+    assertEquals(UNRECONCILED, firm.reserveDirectly(3));
+
+    assertEquals(List.of(1L, 2L, namedBook), controls.confirmLoss());
+    List.of(1L, namedBook, 9L).forEach(firm::createBook);
+    assertEquals(UNRECONCILED, firm.reserveWithChecker(1));
+    assertEquals(UNRECONCILED, firm.reserveDirectly(namedBook));
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+    assertEquals(APPLIED, Reconciler.confirmLoss(firm.grid, 1).status());
+    assertEquals(RiskStatus.VERIFICATION_REQUIRED, firm.reserveDirectly(1));
+    assertEquals(APPLIED, firm.reserveWithChecker(1));
+  }
+
+  @Test
+  void confirmationForNewBooksCoversOnlyItsOwnLoss() {
+    Backup backup = firm.cluster.createBackup();
+    firm.cluster.acceptLoss(_ -> backup, true);
+    InMemoryFirm.confirmLoss(firm.grid, firm.books);
+    controls.resumeScope(FIRM, Halt.LOSS_REASON);
+    firm.createBook(9);
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+    Backup laterBackup = firm.cluster.createBackup();
+    firm.cluster.acceptLoss(_ -> laterBackup, true);
+    controls.resumeScope(FIRM, Halt.LOSS_REASON);
+    for (long book : List.of(9L, 10L)) {
+      firm.createBook(book);
+      assertEquals(UNRECONCILED, firm.reserveDirectly(book));
+    }
+  }
+}

@@ -41,31 +41,40 @@ final class PositionProcessors {
     long instrument = arguments.getLong(MarkArguments.INSTRUMENT);
     Firm.checkScale(instrument, arguments.getBoolean(MarkArguments.USES_INSTRUMENT_SCALE));
     Row<Position> position = context.getRow(Position.TABLE, instrument);
-    Row<BookExposure> exposure = BookRows.getExposureRow(context);
-    Row<BookLimit> limit = BookRows.getLimitRow(context);
     long markTime = arguments.getLong(MarkArguments.MARK_TIME);
     if (markTime < 0) {
       throw new IllegalArgumentException("markTime=" + markTime + " must not be negative");
     }
-    RiskStatus status = RiskStatus.APPLIED;
-    if (!exposure.exists() && !limit.exists()) {
-      status = RiskStatus.UNKNOWN_BOOK;
-    } else if (!Valuation.knowsTerms(context, instrument)) {
-      status = RiskStatus.UNKNOWN_TERMS;
-    } else if (Marks.isLateTick(context, position, limit, markTime)) {
-      status = RiskStatus.LATE_TICK;
-    } else {
-      PositionRows.applyTick(
-          context,
-          position,
-          exposure,
-          limit,
-          arguments.getLong(MarkArguments.PRICE),
-          BookRows.getSequence(exposure, limit) + 1);
-      position.setLong(Position.MARK_TIME, markTime);
-    }
+    Row<BookExposure> exposure = BookRows.getExposureRow(context);
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    RiskStatus status =
+        markPosition(
+            context, position, exposure, limit, arguments.getLong(MarkArguments.PRICE), markTime);
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
+  }
+
+  /** Applies a tick, or returns why the caller must reject it. */
+  static RiskStatus markPosition(
+      ProcessorContext context,
+      Row<Position> position,
+      Row<BookExposure> exposure,
+      Row<BookLimit> limit,
+      long price,
+      long markTime) {
+    if (!exposure.exists() && !limit.exists()) {
+      return RiskStatus.UNKNOWN_BOOK;
+    }
+    if (!Valuation.knowsTerms(context, position.getLongKey())) {
+      return RiskStatus.UNKNOWN_TERMS;
+    }
+    if (Marks.isLateTick(context, position, limit, markTime)) {
+      return RiskStatus.LATE_TICK;
+    }
+    PositionRows.applyTick(
+        context, position, exposure, limit, price, BookRows.getSequence(exposure, limit) + 1);
+    position.setLong(Position.MARK_TIME, markTime);
+    return RiskStatus.APPLIED;
   }
 
   void applyFill(

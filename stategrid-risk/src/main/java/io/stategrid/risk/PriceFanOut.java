@@ -7,7 +7,6 @@ import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Row;
 import io.stategrid.Subscription;
-import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import java.lang.System.Logger.Level;
@@ -17,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a {@link PricePublisher}. Only its thread may call a method other than an offer. */
-final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
+final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Listener, AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(PricePublisher.class.getName());
   private static final int BUFFER_SIZE = 16 << 20;
   private static final int MAX_IN_FLIGHT = 8192;
@@ -39,7 +37,11 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
   private static final int PRICE = 1;
   private static final int RATE = 2;
 
-  /** An instrument with its holders, and its newest tick, which its monitor guards. */
+  private record Holder(long book, Feed feed) {}
+
+  /**
+   * An instrument with its holders and its newest tick. Its monitor guards what other threads read.
+   */
   private static final class Feed {
     final long instrument;
     final List<Holding> holdings = new ArrayList<>();
@@ -67,6 +69,13 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
     int missingValues;
     int sentValue;
 
+    /** Whether the update in flight is a {@link Publications.Tick}, with the following times. */
+    boolean hasSentPublication;
+
+    long tickTimeNs;
+    long publicationTimeMs;
+    long sendTimeNs;
+
     /** Prices and rates alternate, so that a stream of one cannot starve the other. */
     boolean hasSentRateLast;
 
@@ -80,6 +89,7 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
 
   private static final class PartitionQueue {
     final ArrayDeque<Holding> holdings = new ArrayDeque<>();
+    final PartitionClock clock = new PartitionClock();
     int inFlightCount;
     long retryTimeNs = System.nanoTime();
   }
@@ -87,8 +97,6 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
   private static final class CurrencyState {
     final List<Feed> feeds = new ArrayList<>();
     @Nullable FxRate storedRate;
-    @Nullable CompletableFuture<UpdateResult<FxRate>> update;
-    FxRate sentRate = FxRate.BASE;
   }
 
   final AtomicLong appliedCount = new AtomicLong();
@@ -100,22 +108,27 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
   private final UpdateSession session;
   private final Completion completion;
   private final Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
+  private final Value<Publications.Tick> tick =
+      Publications.PUBLISH_TICK.getArgumentSchema().newValue();
+  private final Value<Publications.TickResult> tickResult =
+      Publications.PUBLISH_TICK.getResultSchema().newValue();
   private final Value<TermsArguments> terms = RiskModel.SET_TERMS.getArgumentSchema().newValue();
   private final Map<Long, Feed> feeds = new ConcurrentHashMap<>();
   private final Queue<Feed> tickedFeeds = new ConcurrentLinkedQueue<>();
-  private final Map<String, FxRate> offeredRates = new ConcurrentHashMap<>();
+  private final Queue<Holder> scannedHolders = new ConcurrentLinkedQueue<>();
+  private final RatePublisher rates;
   private final Map<String, CurrencyState> currencies = new ConcurrentHashMap<>();
   private final Queue<Feed> feedsWithoutTerms = new ArrayDeque<>();
   private final List<Holding> holdings = new ArrayList<>();
   private final List<PartitionQueue> queues;
   private final int maxInFlightPerPartition;
-  private int rateUpdateCount;
-  private long rateRetryTimeNs = System.nanoTime();
+  private long termsRetryTimeNs = System.nanoTime();
   private long nextLogTimeNs = System.nanoTime();
 
   PriceFanOut(Grid grid) {
     this.grid = grid;
     registry = new Registry(grid);
+    rates = new RatePublisher(grid);
     queues =
         Stream.generate(PartitionQueue::new)
             .limit(grid.getClusterStatus().partitions().size())
@@ -146,12 +159,25 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
   }
 
   void offerRate(FxRate rate) {
-    offeredRates.put(rate.currency(), rate);
+    rates.offerRate(rate);
+  }
+
+  /** Takes a position from a scan, which the subscription may not have delivered yet. */
+  void offerHolder(long book, Row<Position> row) {
+    Feed feed = getFeed(row.getLongKey());
+    synchronized (feed) {
+      if (Arrays.binarySearch(feed.sortedBooks, 0, feed.holdings.size(), book) < 0) {
+        scannedHolders.add(new Holder(book, feed));
+      }
+    }
   }
 
   /** Returns the amount of work done. */
   int doWork() {
     int workCount = subscription.poll(this);
+    for (Holder holder; (holder = scannedHolders.poll()) != null; workCount++) {
+      addHolder(holder.book(), holder.feed());
+    }
     long nowNs = System.nanoTime();
     for (Feed feed; workCount < MAX_IN_FLIGHT && (feed = tickedFeeds.poll()) != null; workCount++) {
       synchronized (feed) {
@@ -159,9 +185,11 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
       }
       requestUpdates(feed, PRICE);
     }
-    if (nowNs - rateRetryTimeNs >= 0
-        && (rateUpdateCount > 0 || !offeredRates.isEmpty() || needsTerms())) {
-      pollRates(nowNs);
+    if (!rates.isIdle()) {
+      rates.pollRates(this);
+    }
+    if (needsTerms() && nowNs - termsRetryTimeNs >= 0) {
+      pollTerms(nowNs);
     }
     for (; session.poll(completion); workCount++) {
       completeUpdate(holdings.get((int) completion.getCorrelationId()), nowNs);
@@ -187,8 +215,8 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
       }
     }
     return tickedFeeds.isEmpty()
-        && offeredRates.isEmpty()
-        && rateUpdateCount == 0
+        && scannedHolders.isEmpty()
+        && rates.isIdle()
         && !needsTerms()
         && subscription.hasAllSnapshots();
   }
@@ -200,25 +228,42 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
 
   @Override
   public void onChange(long book, Row<Position> row) {
-    Feed feed = getFeed(row.getLongKey());
+    if (row.exists()) {
+      addHolder(book, getFeed(row.getLongKey()));
+    }
+  }
+
+  @Override
+  public void onStoredRate(FxRate rate) {
+    CurrencyState currency = getCurrency(rate.currency());
+    currency.storedRate = rate;
+    currency.feeds.forEach(feed -> requestUpdates(feed, RATE));
+  }
+
+  @Override
+  public void onRejection(@Nullable String error) {
+    recordRejection(error, System.nanoTime());
+  }
+
+  private void addHolder(long book, Feed feed) {
     int holderCount = feed.holdings.size();
     int index = -Arrays.binarySearch(feed.sortedBooks, 0, holderCount, book) - 1;
-    if (index < 0 || !row.exists()) {
+    if (index < 0) {
       return;
     }
-    if (holderCount == feed.sortedBooks.length) {
-      feed.sortedBooks = Arrays.copyOf(feed.sortedBooks, 2 * holderCount);
-    }
-    System.arraycopy(feed.sortedBooks, index, feed.sortedBooks, index + 1, holderCount - index);
-    feed.sortedBooks[index] = book;
     Holding holding =
         new Holding(holdings.size(), book, feed, queues.get(grid.getPartitionId(book)));
     holdings.add(holding);
-    feed.holdings.add(holding);
     if (holderCount == 0 && Firm.hasTerms(feed.instrument)) {
       feedsWithoutTerms.add(feed);
     }
     synchronized (feed) {
+      if (holderCount == feed.sortedBooks.length) {
+        feed.sortedBooks = Arrays.copyOf(feed.sortedBooks, 2 * holderCount);
+      }
+      System.arraycopy(feed.sortedBooks, index, feed.sortedBooks, index + 1, holderCount - index);
+      feed.sortedBooks[index] = book;
+      feed.holdings.add(holding);
       if (feed.hasTick && System.nanoTime() - feed.tickTimeNs < MAX_TICK_AGE_NS) {
         requestUpdate(holding, PRICE);
       }
@@ -258,28 +303,13 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
     return !currencies.isEmpty() && !feedsWithoutTerms.isEmpty();
   }
 
-  /** Stores the newest rate of each currency, one at a time, and then requests its fan-out. */
-  private void pollRates(long nowNs) {
-    for (String code : offeredRates.keySet()) {
-      CurrencyState currency = getCurrency(code);
-      FxRate rate = currency.update == null ? offeredRates.remove(code) : null;
-      if (rate != null) {
-        currency.sentRate = rate;
-        currency.update = grid.updateAsync(RegistryProcessors.SET_FX_RATE, Firm.KEY, rate);
-        rateUpdateCount++;
-      }
-    }
-    for (CurrencyState currency : currencies.values()) {
-      if (currency.update != null && currency.update.isDone()) {
-        completeRate(currency, currency.update.join(), nowNs);
-      }
-    }
+  private void pollTerms(long nowNs) {
     try {
       for (Feed feed; (feed = feedsWithoutTerms.peek()) != null; feedsWithoutTerms.remove()) {
         readTerms(feed, nowNs);
       }
     } catch (GridException _) {
-      rateRetryTimeNs = System.nanoTime() + TERMS_RETRY_INTERVAL_NS;
+      termsRetryTimeNs = System.nanoTime() + TERMS_RETRY_INTERVAL_NS;
     }
   }
 
@@ -293,20 +323,6 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
       }
     } catch (IllegalArgumentException exception) {
       recordRejection(exception.getMessage(), nowNs);
-    }
-  }
-
-  private void completeRate(CurrencyState currency, UpdateResult<FxRate> result, long nowNs) {
-    currency.update = null;
-    rateUpdateCount--;
-    if (result.outcome() == Outcome.APPLIED) {
-      currency.storedRate = result.getValueOrThrow();
-      currency.feeds.forEach(feed -> requestUpdates(feed, RATE));
-    } else if (result.outcome() == Outcome.REJECTED) {
-      recordRejection(result.error(), nowNs);
-    } else {
-      offeredRates.putIfAbsent(currency.sentRate.currency(), currency.sentRate);
-      rateRetryTimeNs = nowNs + RETRY_INTERVAL_NS;
     }
   }
 
@@ -331,17 +347,12 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
             || (holding.missingValues == (PRICE | RATE) && !holding.hasSentRateLast);
     FxRate rate = sendsRate ? findRate(feed) : null;
     boolean isSubmitted;
+    holding.hasSentPublication = false;
     if (rate != null && feed.terms != null) {
       terms.set(TermsArguments.of(Map.of(feed.instrument, PositionTerms.of(feed.terms, rate))));
       isSubmitted = session.trySubmit(RiskModel.SET_TERMS, holding.book, terms, holding.index);
     } else {
-      mark.setLong(MarkArguments.INSTRUMENT, feed.instrument);
-      mark.setBoolean(MarkArguments.USES_INSTRUMENT_SCALE, true);
-      synchronized (feed) {
-        mark.setLong(MarkArguments.PRICE, feed.price);
-        mark.setLong(MarkArguments.MARK_TIME, feed.markTime);
-      }
-      isSubmitted = session.trySubmit(RiskModel.MARK, holding.book, mark, holding.index);
+      isSubmitted = submitTick(holding);
     }
     if (isSubmitted) {
       holding.hasSentRateLast = sendsRate;
@@ -351,9 +362,46 @@ final class PriceFanOut implements ChangeListener<Position>, AutoCloseable {
     return isSubmitted;
   }
 
+  /** A tick with a time of its own is ordered by that, and any other by its publication. */
+  private boolean submitTick(Holding holding) {
+    Feed feed = holding.feed;
+    long price;
+    long markTime;
+    synchronized (feed) {
+      price = feed.price;
+      markTime = feed.markTime;
+      holding.tickTimeNs = feed.tickTimeNs;
+    }
+    if (markTime != 0) {
+      mark.setLong(MarkArguments.INSTRUMENT, feed.instrument);
+      mark.setBoolean(MarkArguments.USES_INSTRUMENT_SCALE, true);
+      mark.setLong(MarkArguments.PRICE, price);
+      mark.setLong(MarkArguments.MARK_TIME, markTime);
+      return session.trySubmit(RiskModel.MARK, holding.book, mark, holding.index);
+    }
+    holding.hasSentPublication = true;
+    holding.publicationTimeMs = holding.queue.clock.toPartitionTimeMs(holding.tickTimeNs);
+    holding.sendTimeNs = System.nanoTime();
+    tick.setLong(Publications.INSTRUMENT, feed.instrument);
+    tick.setLong(Publications.PRICE, price);
+    tick.setLong(Publications.PUBLICATION_TIME_MS, holding.publicationTimeMs);
+    return session.trySubmit(Publications.PUBLISH_TICK, holding.book, tick, holding.index);
+  }
+
+  /** Updates the partition's clock, and returns whether the tick was sent with too early a time. */
+  private boolean readClock(Holding holding) {
+    completion.copyResultTo(tickResult);
+    PartitionClock clock = holding.queue.clock;
+    clock.addReading(
+        tickResult.getLong(Publications.PARTITION_TIME_MS), holding.sendTimeNs, System.nanoTime());
+    return clock.isUnderstated(holding.tickTimeNs, holding.publicationTimeMs);
+  }
+
   private void completeUpdate(Holding holding, long nowNs) {
     holding.queue.inFlightCount--;
-    if (completion.getOutcome() == Outcome.APPLIED) {
+    if (holding.hasSentPublication && completion.hasResult() && readClock(holding)) {
+      holding.missingValues |= PRICE;
+    } else if (completion.getOutcome() == Outcome.APPLIED) {
       appliedCount.incrementAndGet();
     } else if (completion.getOutcome() == Outcome.REJECTED) {
       recordRejection(completion.getError(), nowNs);

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class PricePublisher implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private final PriceFanOut fanOut;
+  private final HolderScanner scanner;
   private final Thread thread;
   private final AtomicLong requestedFlushCount = new AtomicLong();
   private volatile long completedFlushCount;
@@ -32,10 +34,11 @@ public final class PricePublisher implements AutoCloseable {
   /** Starts a thread. {@code grid} must copy {@link Position#TABLE}, which shows the holders. */
   public PricePublisher(Grid grid) {
     fanOut = new PriceFanOut(grid);
+    scanner = new HolderScanner(grid, fanOut::offerHolder, () -> isClosed || failure != null);
     thread = Thread.ofPlatform().name("stategrid-price-publisher").daemon().start(this::runLoop);
   }
 
-  /** Publishes a tick that has no time of its own. */
+  /** Publishes a tick that has no time of its own. It replaces no tick that was published later. */
   public void publishPrice(Instrument instrument, BigDecimal price) {
     publishEncodedPrice(instrument, instrument.encodePrice(price), 0);
   }
@@ -59,6 +62,7 @@ public final class PricePublisher implements AutoCloseable {
       throw new IllegalArgumentException("markTime=" + markTime + " must not be negative");
     }
     checkRunning();
+    scanner.markOutdated();
     if (fanOut.offerTick(instrument, price, markTime)) {
       LockSupport.unpark(thread);
     }
@@ -71,17 +75,27 @@ public final class PricePublisher implements AutoCloseable {
   public void publishFxRate(String currency, BigDecimal rate) {
     checkRunning();
     fanOut.offerRate(FxRate.of(currency, rate));
+    scanner.markOutdated();
     LockSupport.unpark(thread);
   }
 
   /**
-   * Waits until nothing remains to be sent or acknowledged. Returns false after {@code timeout}.
+   * Waits until every book that held an instrument at its publication has the value. After a
+   * publication, that takes a scan of all positions. Returns false after {@code timeout}.
    */
   public boolean awaitDelivery(Duration timeout) {
-    long flushCount = requestedFlushCount.incrementAndGet();
     long startNs = System.nanoTime();
+    long scanNumber = scanner.requestScan();
+    if (!waitUntil(() -> scanner.isComplete(scanNumber), startNs, timeout)) {
+      return false;
+    }
+    long flushCount = requestedFlushCount.incrementAndGet();
     LockSupport.unpark(thread);
-    while (completedFlushCount < flushCount) {
+    return waitUntil(() -> completedFlushCount >= flushCount, startNs, timeout);
+  }
+
+  private boolean waitUntil(BooleanSupplier condition, long startNs, Duration timeout) {
+    while (!condition.getAsBoolean()) {
       checkRunning();
       if (System.nanoTime() - startNs > timeout.toNanos()
           || Thread.currentThread().isInterrupted()) {

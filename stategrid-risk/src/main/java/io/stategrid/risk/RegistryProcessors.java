@@ -45,7 +45,14 @@ final class RegistryProcessors {
   static final List<Table<?>> TABLES =
       List.of(NameEntry.TABLE, FxRate.TABLE, PositionTerms.TABLE, BOOK_NAME_TABLE);
   static final List<Processor<?, ?>> PROCESSORS =
-      List.of(REGISTER_NAMES, CLAIM_ID, SET_BASE_CURRENCY, SET_FX_RATE, MarkClock.READ_CLOCK);
+      List.of(
+          REGISTER_NAMES,
+          CLAIM_ID,
+          SET_BASE_CURRENCY,
+          SET_FX_RATE,
+          MarkClock.READ_CLOCK,
+          Publications.PUBLISH_TICK,
+          Publications.PUBLISH_RATE);
 
   private RegistryProcessors() {}
 
@@ -125,16 +132,21 @@ final class RegistryProcessors {
     result.set(row.get());
   }
 
+  /** Throws an IllegalArgumentException unless {@code currency} may have a rate. */
+  static Row<FxRate> getRateRow(ProcessorContext context, String currency) {
+    String baseCurrency = context.getRow(FxRate.TABLE, FxRate.BASE_KEY).get().currency();
+    if (baseCurrency.isEmpty() || baseCurrency.equals(currency)) {
+      throw new IllegalArgumentException(
+          "currency=%s must differ from the base currency, which must be set first; it is \"%s\""
+              .formatted(currency, baseCurrency));
+    }
+    return context.getRow(FxRate.TABLE, currency);
+  }
+
   private static void setFxRate(
       ProcessorContext context, Value<FxRate> arguments, Value<FxRate> result) {
     FxRate rate = arguments.get();
-    String baseCurrency = context.getRow(FxRate.TABLE, FxRate.BASE_KEY).get().currency();
-    if (baseCurrency.isEmpty() || baseCurrency.equals(rate.currency())) {
-      throw new IllegalArgumentException(
-          "currency=%s must differ from the base currency, which must be set first; it is \"%s\""
-              .formatted(rate.currency(), baseCurrency));
-    }
-    Row<FxRate> row = context.getRow(FxRate.TABLE, rate.currency());
+    Row<FxRate> row = getRateRow(context, rate.currency());
     if (rate.timeMs() != FxRate.EXPIRED_TIME_MS) {
       long timeMs = Math.max(context.getWallTimeMs(), row.get().timeMs() + 1);
       row.set(new FxRate(rate.currency(), rate.rate(), timeMs));

@@ -47,6 +47,19 @@ final class FixFields {
     }
   }
 
+  private FixFields(FixFields original) {
+    text = original.text;
+    values.putAll(original.values);
+    ambiguousTags.addAll(original.ambiguousTags);
+  }
+
+  /** Returns a copy in which each tag of {@code newValues} has that value. */
+  FixFields withValues(Map<Integer, String> newValues) {
+    FixFields copy = new FixFields(this);
+    newValues.forEach((tag, value) -> copy.values.put(tag.toString(), value));
+    return copy;
+  }
+
   /**
    * Returns the tag's value, or null if it is absent or empty.
    *
@@ -74,6 +87,17 @@ final class FixFields {
       throw new IllegalArgumentException("tag=" + tag + " value=" + value + " must be a decimal");
     }
     return new BigDecimal(value);
+  }
+
+  /** A FIX integer may have leading zeros, so it must not be compared as text. */
+  int getInt(int tag) {
+    String value = getValue(tag);
+    try {
+      return Integer.parseInt(value);
+    } catch (NumberFormatException exception) {
+      throw new IllegalArgumentException(
+          "tag=" + tag + " value=" + value + " must be an integer", exception);
+    }
   }
 
   /** Returns whether the tag's first value is {@code value}. */

@@ -37,7 +37,7 @@ import quickfix.fix44.TradeCaptureReportRequest;
 final class FixMessages {
   private static final String MAX_TRADE_DATE = "99991231";
 
-  private static final Duration MAX_AMENDED_TRADE_AGE = Duration.ofDays(8);
+  static final Duration MAX_AMENDED_TRADE_AGE = Duration.ofDays(8);
 
   private FixMessages() {}
 
@@ -92,28 +92,32 @@ final class FixMessages {
         new MassStatusReqType(MassStatusReqType.STATUS_FOR_ALL_ORDERS));
   }
 
-  /** Requests the executions whose TransactTime is at least {@code fromMs}; 0 requests all. */
+  /**
+   * Requests the executions whose TransactTime is at least {@code fromMs}. It always has a range of
+   * dates, because a request without one may stand for the current day.
+   */
   static Message createTradeRequest(String requestId, long fromMs) {
-    int type =
-        fromMs <= 0
-            ? TradeRequestType.ALL_TRADES
-            : TradeRequestType.MATCHED_TRADES_MATCHING_CRITERIA_PROVIDED_ON_REQUEST;
     Message message =
-        new TradeCaptureReportRequest(new TradeRequestID(requestId), new TradeRequestType(type));
+        new TradeCaptureReportRequest(
+            new TradeRequestID(requestId),
+            new TradeRequestType(
+                TradeRequestType.MATCHED_TRADES_MATCHING_CRITERIA_PROVIDED_ON_REQUEST));
     message.setField(new SubscriptionRequestType(SubscriptionRequestType.SNAPSHOT));
-    if (fromMs > 0) {
-      LocalDateTime from = LocalDateTime.ofInstant(Instant.ofEpochMilli(fromMs), ZoneOffset.UTC);
-      var start = new TradeCaptureReportRequest.NoDates();
-      // The group needs a TradeDate, and a new amendment has the one of its earlier trade.
-      start.set(
-          new TradeDate(
-              DateTimeFormatter.BASIC_ISO_DATE.format(from.minus(MAX_AMENDED_TRADE_AGE))));
-      start.set(new TransactTime(from));
-      message.addGroup(start);
-      var end = new TradeCaptureReportRequest.NoDates();
-      end.set(new TradeDate(MAX_TRADE_DATE));
-      message.addGroup(end);
-    }
+    var start = new TradeCaptureReportRequest.NoDates();
+    // The group needs a TradeDate, and a new amendment has the one of its earlier trade.
+    start.set(
+        new TradeDate(
+            DateTimeFormatter.BASIC_ISO_DATE.format(
+                convertTime(fromMs - MAX_AMENDED_TRADE_AGE.toMillis()))));
+    start.set(new TransactTime(convertTime(fromMs)));
+    message.addGroup(start);
+    var end = new TradeCaptureReportRequest.NoDates();
+    end.set(new TradeDate(MAX_TRADE_DATE));
+    message.addGroup(end);
     return message;
+  }
+
+  private static LocalDateTime convertTime(long timeMs) {
+    return LocalDateTime.ofInstant(Instant.ofEpochMilli(Math.max(0, timeMs)), ZoneOffset.UTC);
   }
 }

@@ -10,11 +10,9 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
-import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,8 +77,7 @@ public final class GatewayMain {
       Registry registry = new Registry(grid);
       for (String line = IO.readln(); line != null; line = IO.readln()) {
         try {
-          String[] fields = line.strip().split("\\s+", -1);
-          IO.println(fields[0] + " " + submitRequest(fields, gateway, registry));
+          IO.println(RequestLine.submitRequest(line.strip(), gateway, registry));
         } catch (IllegalArgumentException
             | ArithmeticException
             | GridException
@@ -100,30 +97,5 @@ public final class GatewayMain {
       gateway.close();
       System.exit(1);
     }
-  }
-
-  private static RiskStatus submitRequest(
-      String[] fields, OrderGateway gateway, Registry registry) {
-    if (fields.length == 3 && fields[1].equalsIgnoreCase("cancels")) {
-      return gateway.cancelOrder(fields[2], fields[0]);
-    }
-    if (fields.length == 7 && fields[5].equalsIgnoreCase("replaces")) {
-      return gateway.replaceOrder(fields[6], parseOrder(fields, registry));
-    }
-    if (fields.length != 5) {
-      throw new IllegalArgumentException(
-          "expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE [replaces ORDER_ID], or REQUEST_ID"
-              + " cancels ORDER_ID");
-    }
-    return gateway.submitOrder(parseOrder(fields, registry));
-  }
-
-  private static Order parseOrder(String[] fields, Registry registry) {
-    return new Order(
-        fields[0],
-        registry.getBookId(fields[1]),
-        registry.getInstrument(fields[2]),
-        new BigDecimal(fields[3]),
-        new BigDecimal(fields[4]));
   }
 }

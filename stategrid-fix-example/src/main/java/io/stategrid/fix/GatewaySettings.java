@@ -35,7 +35,8 @@ record GatewaySettings(
   private static final String STATEMENT_TIMEOUT = "StatementTimeout";
   private static final String MAX_ALLOWANCE = "MaxAllowance";
   private static final int MAX_BOOK_COUNT = 10_000;
-  private static final Pattern BOOK_RANGE = Pattern.compile("(-?[0-9]+)(?:\\s*-\\s*(-?[0-9]+))?");
+  private static final Pattern BOOK_RANGE =
+      Pattern.compile("(0|-?[1-9][0-9]*)\\s*-\\s*(0|-?[1-9][0-9]*)");
 
   /** These override the session's settings, because the other value loses or blocks reports. */
   private static final Map<String, Boolean> REQUIRED_SETTINGS =
@@ -103,32 +104,55 @@ record GatewaySettings(
         : defaultValue;
   }
 
+  /** A registered name takes precedence over a range, and may contain commas. */
   private static Set<Long> parseBooks(String text, Registry registry) throws ConfigError {
-    String error =
-        "%s=%s must list the session's 1 to %d books, by number or registered name, such as %s=42,100-199,EQ-LDN"
-            .formatted(BOOKS, text, MAX_BOOK_COUNT, BOOKS);
     Set<Long> books = new HashSet<>();
-    for (String item : text.split(",", -1)) {
-      Matcher range = BOOK_RANGE.matcher(item.strip());
-      if (!range.matches()) {
-        Long id = registry.findId(NameKind.BOOK, item.strip());
-        if (id == null || books.size() >= MAX_BOOK_COUNT) {
-          throw new ConfigError(error);
-        }
-        books.add(id);
-        continue;
+    List<String> items = List.of(text.split(",", -1));
+    try {
+      for (int index = 0; index < items.size() && books.size() <= MAX_BOOK_COUNT; ) {
+        int endIndex = findEndOfName(items, index, registry);
+        streamBooks(String.join(",", items.subList(index, endIndex)).strip(), registry)
+            .limit(MAX_BOOK_COUNT + 1)
+            .forEach(books::add);
+        index = endIndex;
       }
-      try {
-        long first = Long.parseLong(range.group(1));
-        long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-        LongStream.rangeClosed(first, last).limit(MAX_BOOK_COUNT + 1).forEach(books::add);
-        if (last < first || books.size() > MAX_BOOK_COUNT) {
-          throw new ConfigError(error);
-        }
-      } catch (NumberFormatException exception) {
-        throw new ConfigError(error, exception);
+      if (books.size() > MAX_BOOK_COUNT) {
+        throw new IllegalArgumentException("it has too many");
       }
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigError(
+          "%s=%s must list the session's 1 to %d books, by number or registered name, such as %s=42,100-199,EQ-LDN: %s"
+              .formatted(BOOKS, text, MAX_BOOK_COUNT, BOOKS, exception.getMessage()),
+          exception);
     }
     return Set.copyOf(books);
+  }
+
+  /** Returns the end of the longest name that begins at {@code index}, or else of that item. */
+  private static int findEndOfName(List<String> items, int index, Registry registry) {
+    int endIndex = index + 1;
+    String name = items.get(index).stripLeading();
+    for (int next = index + 1;
+        next < items.size() && name.length() < NameKind.MAX_NAME_LENGTH;
+        next++) {
+      name += "," + items.get(next);
+      if (registry.findId(NameKind.BOOK, name.strip()) != null) {
+        endIndex = next + 1;
+      }
+    }
+    return endIndex;
+  }
+
+  private static LongStream streamBooks(String item, Registry registry) {
+    Matcher range = BOOK_RANGE.matcher(item);
+    if (!range.matches() || registry.findId(NameKind.BOOK, item) != null) {
+      return LongStream.of(registry.getBookId(item));
+    }
+    long first = Long.parseLong(range.group(1));
+    long last = Long.parseLong(range.group(2));
+    if (last < first) {
+      throw new IllegalArgumentException("range=" + item + " is empty");
+    }
+    return LongStream.rangeClosed(first, last);
   }
 }

@@ -79,6 +79,9 @@ public final class OrderGateway implements AutoCloseable {
     });
     risk.retryAction(books::writeSuspensions);
     risk.retryAction(() -> applier.loadOrders(books.getBooks()));
+    // A statement file may precede this gateway's first request, and must follow the revocation.
+    risk.retryAction(() ->
+        StatementApplier.forEachBook(books.getBooks(), risk.getAllowances()::prepareStatement));
     initiator.start();
     pipeline.startThread();
     GapMonitor gapMonitor = new GapMonitor(session, books);

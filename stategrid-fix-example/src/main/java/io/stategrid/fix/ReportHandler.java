@@ -9,8 +9,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.BusinessRejectRefID;
 import quickfix.field.ClOrdID;
+import quickfix.field.CopyMsgIndicator;
 import quickfix.field.CxlRejResponseTo;
-import quickfix.field.OrigClOrdID;
 
 /**
  * Applies the venue's live reports and rejects. Most reports only enter the pipeline. A report
@@ -111,18 +111,25 @@ final class ReportHandler {
       LOGGER.log(Level.INFO, "the venue rejected a request: " + reject);
       String requestId = reject.findValue(ClOrdID.FIELD);
       if (requestId != null
+          && !reject.isFlagSet(CopyMsgIndicator.FIELD)
           && reject.getCode(CxlRejResponseTo.FIELD) != CxlRejResponseTo.ORDER_CANCEL_REQUEST) {
-        releaseReplacement(reject.findValue(OrigClOrdID.FIELD), requestId);
+        releaseReplacement(new VenueReport(reject, risk.getNames()), requestId);
       }
     } catch (IllegalArgumentException exception) {
       books.suspendAllBooks(exception.getMessage() + " in message=" + reject);
     }
   }
 
-  private void releaseReplacement(@Nullable String originalId, String requestId) {
+  private void releaseReplacement(VenueReport reject, String requestId) {
     synchronized (orders.bookingLock) {
       awaitReports();
-      TrackedOrder order = orders.findOrder(originalId);
+      TrackedOrder order = orders.findOrder(reject.findOriginalId());
+      TrackedOrder namedOrder = orders.findOrder(reject);
+      if (order == null && namedOrder != null) {
+        books.suspendBooks(
+            Set.of(namedOrder.book()),
+            "the OrigClOrdID of reject=" + reject + " contradicts the open order=" + namedOrder);
+      }
       if (order != null) {
         risk.retryAction(() -> risk.releaseReplacement(order, requestId));
         // An order without an OrderID may still await its allowance's record.
@@ -157,6 +164,9 @@ final class ReportHandler {
     if (report.isExecution() && !report.isLeg() && hasUnreportedTerms(report, order)) {
       books.suspendBooks(
           Set.of(order.book()), "the terms of order=" + order + " do not explain report=" + report);
+    }
+    if (report.isMissedReplacement(order)) {
+      books.suspendBooks(Set.of(order.book()), "the original is missing of report=" + report);
     }
     applyReport(report, order, messageNumber);
   }

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import io.stategrid.GridException;
+import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.SourceState;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The session's books, and which of them need a statement. The grid decides whether a book grants
@@ -38,7 +38,8 @@ final class SessionBooks {
     long failureTimeNs;
     long cutoffMs;
     boolean isResumedInGrid;
-    @Nullable Long statementTimeNs;
+    boolean isHalted;
+    long statementTimeNs;
 
     boolean isSuspended() {
       return resumedGeneration != generation;
@@ -128,9 +129,7 @@ final class SessionBooks {
     long nowNs = System.nanoTime();
     Set<Long> agedBooks =
         findBooks(state ->
-                !state.isSuspended()
-                    && state.statementTimeNs != null
-                    && nowNs - state.statementTimeNs > MAX_STATEMENT_AGE.toNanos())
+                !state.isSuspended() && nowNs - state.statementTimeNs > MAX_STATEMENT_AGE.toNanos())
             .keySet();
     if (!agedBooks.isEmpty() && session.isLoggedOn()) {
       suspendBooks(agedBooks, "the last statement is older than " + MAX_STATEMENT_AGE);
@@ -139,6 +138,9 @@ final class SessionBooks {
     risk.getReconciler()
         .renewLeases(books)
         .forEach((book, source) -> adoptState(book, source, resumedBooks.containsKey(book)));
+    findBooks(state -> state.retryDelayNs != 0)
+        .keySet()
+        .forEach(book -> adoptHalt(book, risk.checkBook(book) == RiskStatus.HALTED));
   }
 
   /** Follows a refusal by the grid of a book that is resumed here. */
@@ -167,16 +169,16 @@ final class SessionBooks {
             && session.hasProcessed(state.lastNumber));
   }
 
-  /**
-   * Has no effect on orders if the book was suspended after {@code generation}.
-   *
-   * @param isVenueStatement false if an operator has resumed the book
-   */
-  synchronized void resumeBook(long book, long generation, boolean isVenueStatement) {
+  boolean hasSuspendedBooks() {
+    return !findBooks(BookState::isSuspended).isEmpty();
+  }
+
+  /** Has no effect on orders if the book was suspended after {@code generation}. */
+  synchronized void resumeBook(long book, long generation) {
     BookState state = getState(book);
     state.resumedGeneration = generation;
     state.retryDelayNs = 0;
-    state.statementTimeNs = isVenueStatement ? Long.valueOf(System.nanoTime()) : null;
+    state.statementTimeNs = System.nanoTime();
   }
 
   /** Doubles the delay before the book's next statement. */
@@ -203,6 +205,15 @@ final class SessionBooks {
       state.retryDelayNs = 0;
     }
     state.cutoffMs = source.cutoffMs();
+  }
+
+  /** An operator ends a halt after removing its cause, so the next statement is due at once. */
+  private synchronized void adoptHalt(long book, boolean isHalted) {
+    BookState state = getState(book);
+    if (state.isHalted && !isHalted) {
+      state.retryDelayNs = 0;
+    }
+    state.isHalted = isHalted;
   }
 
   private synchronized Map<Long, Long> findBooks(Predicate<BookState> filter) {

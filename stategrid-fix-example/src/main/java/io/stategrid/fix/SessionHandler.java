@@ -48,6 +48,7 @@ final class SessionHandler extends ApplicationAdapter {
   void pollLeases() {
     books.writeSuspensions();
     if (session.isLoggedOn()) {
+      polledNumber = Math.min(polledNumber, session.getLastNumber()); // A reset lowers the numbers.
       if (session.hasProcessed(polledNumber)) {
         polledNumber = session.getLastNumber();
         books.renewLeases();
@@ -125,8 +126,7 @@ final class SessionHandler extends ApplicationAdapter {
     switch (type) {
       case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT -> reports.handleReject(fields);
       case MsgType.LOGOUT ->
-          hasVenueLoggedOut =
-              fields.hasValue(MsgSeqNum.FIELD, Integer.toString(session.getExpectedNumber()));
+          hasVenueLoggedOut = fields.getInt(MsgSeqNum.FIELD) == session.getExpectedNumber();
       case MsgType.LOGON -> {
         hasVenueLoggedOut = false;
         isLogoutScheduled = false;

@@ -6,11 +6,12 @@ import io.stategrid.risk.Firm;
 import io.stategrid.risk.InstrumentArguments;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import java.nio.charset.Charset;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.quickfixj.CharsetSupport;
 
 /** Converts between the venue's Account and SecurityID, and the ids of the risk model. */
 final class SessionNames {
@@ -22,7 +23,6 @@ final class SessionNames {
   private final Grid grid;
   private final RiskClient risk;
   private final Registry registry;
-  private final Map<String, Long> instrumentsByText = new ConcurrentHashMap<>();
   private final Set<Holding> holdings = ConcurrentHashMap.newKeySet();
 
   SessionNames(Grid grid, RiskClient risk) {
@@ -36,14 +36,9 @@ final class SessionNames {
     return risk.retryCall(() -> registry.getBookId(account));
   }
 
-  /** Works as {@link #getBook}. A text keeps its meaning for as long as the gateway runs. */
+  /** Works as {@link #getBook}. A number is looked up each time, because it can become a name. */
   long getInstrument(String securityId) {
-    Long id = instrumentsByText.get(securityId);
-    if (id == null) {
-      id = risk.retryCall(() -> registry.getInstrument(securityId).id());
-      instrumentsByText.put(securityId, id);
-    }
-    return id;
+    return risk.retryCall(() -> registry.getInstrument(securityId).id());
   }
 
   /** Does not read the grid for the ids of a {@linkplain #prepareOrder prepared} order. */
@@ -55,21 +50,21 @@ final class SessionNames {
    * Before a book's first order in a named instrument, makes it a holder and lets a publisher send
    * the price.
    *
-   * @throws IllegalArgumentException if the venue's reports would name another instrument
+   * @throws IllegalArgumentException if the venue's reports would name another book or instrument
    */
   void prepareOrder(Order order) {
-    Holding holding = new Holding(order.book(), order.instrument());
-    if (holdings.contains(holding)) {
-      return;
-    }
-    var _ = registry.formatId(order.book());
     String securityId = registry.getInstrument(order.instrument()).name();
-    if (instrumentsByText.computeIfAbsent(securityId, text -> registry.getInstrument(text).id())
-        != order.instrument()) {
+    if (registry.getInstrument(securityId).id() != order.instrument()) {
       throw new IllegalArgumentException(
           "SecurityID=%s stands for another instrument than id=%d"
               .formatted(securityId, order.instrument()));
     }
+    Holding holding = new Holding(order.book(), order.instrument());
+    if (holdings.contains(holding)) {
+      return;
+    }
+    checkEncodable("Account", registry.formatId(order.book()));
+    checkEncodable("SecurityID", securityId);
     if (Firm.isNamed(order.instrument()) && !hasValidMark(order)) {
       registry.addInstrument(order.book(), registry.getInstrument(order.instrument()));
       long startNs = System.nanoTime();
@@ -78,6 +73,16 @@ final class SessionNames {
       }
     }
     holdings.add(holding);
+  }
+
+  /** QuickFIX/J would send a question mark for each other character. */
+  private static void checkEncodable(String fieldName, String value) {
+    Charset charset = CharsetSupport.getCharsetInstance();
+    if (!charset.newEncoder().canEncode(value)) {
+      throw new IllegalArgumentException(
+          "%s=%s has a character outside the session's charset=%s"
+              .formatted(fieldName, value, charset));
+    }
   }
 
   private boolean hasValidMark(Order order) {

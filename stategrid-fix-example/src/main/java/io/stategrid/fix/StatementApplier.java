@@ -8,6 +8,7 @@ import io.stategrid.risk.Statement;
 import io.stategrid.risk.StatementResult;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.Account;
 import quickfix.field.TransactTime;
 
 /** Divides a complete statement among its books, and applies each part to the grid. */
@@ -32,6 +34,25 @@ final class StatementApplier {
     final Map<String, OrderReport> ordersByKey = new LinkedHashMap<>();
     final Map<Long, TrackedOrder> ordersByVenueId = new HashMap<>();
     final List<OrderReport> executions = new ArrayList<>();
+  }
+
+  /** The consequences of the entries that cannot be read. */
+  private static final class EntryErrors {
+    final Map<Long, SourceState> begunStates;
+    final Map<Long, String> haltCauses = new HashMap<>();
+    final Set<Long> incompleteBooks = new HashSet<>();
+
+    EntryErrors(Map<Long, SourceState> begunStates) {
+      this.begunStates = begunStates;
+    }
+
+    /** A position file includes each execution before its cutoff, so an import ends the error. */
+    void addError(long book, VenueReport entry, String cause) {
+      if (!precedesTime(entry, Objects.requireNonNull(begunStates.get(book)).cutoffMs())) {
+        haltCauses.computeIfAbsent(book, _ -> cause + " in the statement's entry=" + entry);
+        incompleteBooks.add(book);
+      }
+    }
   }
 
   private final RiskClient risk;
@@ -62,11 +83,15 @@ final class StatementApplier {
 
   /**
    * Resumes each book of {@code begunStates} that the statement settles. Live reports wait
-   * meanwhile. An entry that cannot be read halts its book, because no later statement is better.
+   * meanwhile. An entry that cannot be read halts its book, and leaves it suspended and unchanged:
+   * the other entries would release its order, and move the cursor past its execution.
+   *
+   * @param startTimesMs the TransactTime from which each book needs the executions
    */
   void applyStatement(
       Map<Long, Long> generations,
       Map<Long, SourceState> begunStates,
+      Map<Long, Long> startTimesMs,
       long cursorMs,
       List<VenueReport> listedOrders,
       List<VenueReport> executions) {
@@ -74,13 +99,13 @@ final class StatementApplier {
       pipeline.awaitReports();
       Map<Long, BookStatement> parts = new HashMap<>();
       begunStates.keySet().forEach(book -> parts.put(book, new BookStatement()));
-      Map<Long, String> haltCauses = new HashMap<>();
+      EntryErrors errors = new EntryErrors(begunStates);
       Set<Long> venueIds = new HashSet<>();
       Set<String> spreadIds = new HashSet<>();
       readEntries(
           listedOrders,
           parts.keySet(),
-          haltCauses,
+          errors,
           (book, entry) -> {
             if (!entry.isLeg() && isWorking(entry)) {
               addOrder(book, entry, Objects.requireNonNull(parts.get(book)));
@@ -95,7 +120,7 @@ final class StatementApplier {
       readEntries(
           listedOrders,
           parts.keySet(),
-          haltCauses,
+          errors,
           (_, entry) -> {
             if (entry.isLeg()
                 && entry.getLeavesQuantity() > 0
@@ -104,20 +129,25 @@ final class StatementApplier {
               throw new IllegalArgumentException("a working leg has no listed parent");
             }
           });
+      long earliestTimeMs = Collections.min(startTimesMs.values());
       readEntries(
-          executions,
+          executions.stream().filter(entry -> !precedesTime(entry, earliestTimeMs)).toList(),
           parts.keySet(),
-          haltCauses,
+          errors,
           (book, entry) -> {
             if (entry.getTimeMs(TransactTime.FIELD)
-                >= Objects.requireNonNull(begunStates.get(book)).fromMs()) {
+                >= Objects.requireNonNull(startTimesMs.get(book))) {
               addExecution(entry, Objects.requireNonNull(parts.get(book)));
             }
           });
-      haltCauses.forEach((book, cause) -> {
-        if (!risk.haltBook(book, cause) && parts.remove(book) != null) {
-          books.delayStatement(book);
+      errors.haltCauses.forEach((book, cause) -> {
+        if (!risk.haltBook(book, cause) && parts.containsKey(book)) {
+          errors.incompleteBooks.add(book);
         }
+      });
+      errors.incompleteBooks.forEach(book -> {
+        parts.remove(book);
+        books.delayStatement(book);
       });
       // A suspension that the grid has missed must still invalidate the statement.
       books.writeSuspensions();
@@ -134,30 +164,56 @@ final class StatementApplier {
     }
   }
 
-  /** Passes the entries of {@code readBooks} to {@code reader}, and adds to {@code haltCauses}. */
+  /** Passes the entries of {@code readBooks} to {@code reader}, and adds to {@code errors}. */
   private void readEntries(
       List<VenueReport> entries,
       Set<Long> readBooks,
-      Map<Long, String> haltCauses,
+      EntryErrors errors,
       BiConsumer<Long, VenueReport> reader) {
-    Set<@Nullable Long> unknownAccounts = new HashSet<>();
+    Set<Long> unlistedBooks = new HashSet<>();
     for (VenueReport entry : entries) {
-      Long book = entry.findBook();
       if (entry.isDropCopy()) {
         continue;
       }
-      if (book != null && readBooks.contains(book)) {
+      Long book = findBook(entry);
+      if (book == null) {
+        readBooks.forEach(
+            readBook -> errors.addError(readBook, entry, "the Account is missing or unknown"));
+      } else if (readBooks.contains(book)) {
         try {
           reader.accept(book, entry);
         } catch (IllegalArgumentException | ArithmeticException exception) {
-          haltCauses.putIfAbsent(
-              book, exception.getMessage() + " in the statement's entry=" + entry);
+          errors.addError(book, entry, String.valueOf(exception.getMessage()));
         }
-      } else if ((book == null || !books.getBooks().contains(book)) && unknownAccounts.add(book)) {
+      } else if (!books.getBooks().contains(book) && unlistedBooks.add(book)) {
         String cause = "the setting Books lacks the Account of the statement's entry=" + entry;
-        Stream.concat(books.getBooks().stream(), Stream.ofNullable(book))
-            .forEach(haltedBook -> haltCauses.putIfAbsent(haltedBook, cause));
+        Stream.concat(books.getBooks().stream(), Stream.of(book))
+            .forEach(haltedBook -> errors.haltCauses.putIfAbsent(haltedBook, cause));
       }
+    }
+  }
+
+  /** An entry without an Account has that of its order. */
+  private @Nullable Long findBook(VenueReport entry) {
+    if (entry.fields().hasTag(Account.FIELD)) {
+      return entry.findBook();
+    }
+    try {
+      TrackedOrder order = orders.findListedOrder(entry);
+      return order == null ? null : order.book();
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns whether the entry is a TradeCaptureReport with a TransactTime before {@code timeMs}.
+   */
+  private static boolean precedesTime(VenueReport entry, long timeMs) {
+    try {
+      return entry.isTradeCapture() && entry.getTimeMs(TransactTime.FIELD) < timeMs;
+    } catch (IllegalArgumentException _) {
+      return false;
     }
   }
 
@@ -215,7 +271,7 @@ final class StatementApplier {
     LOGGER.log(result.status() == RiskStatus.APPLIED ? Level.INFO : Level.WARNING, message);
     switch (result.status()) {
       case APPLIED, HALTED -> {
-        books.resumeBook(book, generation, true);
+        books.resumeBook(book, generation);
         risk.retryAction(() -> risk.getAllowances().releaseRevokedAllowances(book));
       }
       case STALE_STATEMENT -> {}

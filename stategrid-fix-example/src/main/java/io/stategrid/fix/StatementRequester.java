@@ -5,16 +5,22 @@ import io.stategrid.risk.SourceState;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.MassStatusReqID;
 import quickfix.field.MsgType;
 import quickfix.field.RefMsgType;
 import quickfix.field.TradeRequestID;
+import quickfix.field.TransactTime;
 
 /**
  * Fetches the venue's statement for the suspended books: first its working orders, and then its
@@ -25,6 +31,11 @@ final class StatementRequester {
 
   /** How far a later execution's TransactTime may precede the venue's SendingTime. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(60);
+
+  /** How long no entry must follow an acknowledgement that neither announces nor rules out any. */
+  private static final Duration EMPTY_REPLY_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_RECENT_REPLY_COUNT = 16;
 
   private final RiskClient risk;
   private final FixSession session;
@@ -37,10 +48,27 @@ final class StatementRequester {
 
   private long sessionGeneration;
   private Map<Long, SourceState> begunStates = Map.of();
-  private @Nullable StatementReply listedOrders;
+  private @Nullable List<VenueReport> listedOrders;
+  private long cursorMs;
 
-  /** The only field that the session's thread reads. It is null unless a statement is running. */
+  /** The time from which the running statement needs the executions. */
+  private long fromMs;
+
+  /** Whether the running request starts before {@link #fromMs}, to list amended trades. */
+  private boolean isRequestWidened;
+
+  // The session's thread also uses the following fields.
+
+  /** Null unless a statement is running. */
   private volatile @Nullable StatementReply pendingReply;
+
+  /** The pending reply, and the newest complete ones. */
+  private final Queue<StatementReply> recentReplies = new ConcurrentLinkedQueue<>();
+
+  /** The earliest TransactTime of the late entries for which books are still suspended. */
+  private final AtomicLong lateEntryTimeMs = new AtomicLong(Long.MAX_VALUE);
+
+  private volatile Duration emptyReplyDelay = EMPTY_REPLY_DELAY;
 
   StatementRequester(
       RiskClient risk,
@@ -68,10 +96,24 @@ final class StatementRequester {
       return isRequestRejected;
     }
     boolean isReply = message.hasTag(MassStatusReqID.FIELD) || message.hasTag(TradeRequestID.FIELD);
-    if (isReply && reply != null) {
-      reply.addMessage(message);
+    if (isReply && recentReplies.stream().anyMatch(recent -> recent.addMessage(message))) {
+      handleLateEntry(message);
     }
     return isReply;
+  }
+
+  /** No statement begins before this message counts as processed. */
+  private void handleLateEntry(FixFields message) {
+    emptyReplyDelay = timeout;
+    books.suspendAllBooks("an entry has followed the end of its reply: " + message);
+    if (message.hasTag(TradeRequestID.FIELD)) {
+      try {
+        long timeMs = new VenueReport(message, risk.getNames()).getTimeMs(TransactTime.FIELD);
+        lateEntryTimeMs.accumulateAndGet(timeMs, Math::min);
+      } catch (IllegalArgumentException _) {
+        lateEntryTimeMs.set(0);
+      }
+    }
   }
 
   /** Takes the procedure's next step, if one is due. Must not run concurrently with itself. */
@@ -90,6 +132,10 @@ final class StatementRequester {
   }
 
   private void beginStatement() {
+    long lateTimeMs = lateEntryTimeMs.get();
+    if (lateTimeMs != Long.MAX_VALUE && !books.hasSuspendedBooks()) {
+      lateEntryTimeMs.compareAndSet(lateTimeMs, Long.MAX_VALUE);
+    }
     sessionGeneration = books.getSessionGeneration();
     generations = books.findDueBooks();
     removeResumedBooks(generations);
@@ -108,36 +154,73 @@ final class StatementRequester {
         .forEach((book, state) -> {
           if (!state.needsStatement()) {
             applier.loadOrders(Set.of(book));
-            books.resumeBook(book, Objects.requireNonNull(candidates.remove(book)), false);
+            books.resumeBook(book, Objects.requireNonNull(candidates.remove(book)));
+            risk.getAllowances().releaseRevokedAllowances(book);
           }
         });
   }
 
   private void continueStatement(StatementReply reply) {
     String error = reply.findError(timeout, session);
-    StatementReply orders = listedOrders;
     if (error != null) {
       failStatement(error);
-    } else if (sessionGeneration != books.getSessionGeneration()) {
+      return;
+    }
+    if (sessionGeneration != books.getSessionGeneration()) {
       // The request or its reply may be lost.
       endStatement();
-    } else if (reply.isComplete() && orders == null) {
-      listedOrders = reply;
-      long fromMs =
-          begunStates.values().stream().mapToLong(SourceState::fromMs).min().orElseThrow();
-      sendRequest(FixMessages.createTradeRequest(expectReply(Kind.EXECUTIONS), fromMs));
-    } else if (reply.isComplete() && orders != null) {
-      long cursorMs = orders.getSendingTimeMs() - CLOCK_TOLERANCE.toMillis();
-      applier.applyStatement(
-          generations, begunStates, cursorMs, orders.getEntries(), reply.getEntries());
-      endStatement();
+      return;
     }
+    List<VenueReport> entries = reply.closeIfComplete(emptyReplyDelay, session);
+    if (entries == null) {
+      return;
+    }
+    if (listedOrders == null) {
+      listedOrders = entries;
+      cursorMs = reply.getSendingTimeMs() - CLOCK_TOLERANCE.toMillis();
+      fromMs = findStartTimesMs().values().stream().min(Long::compare).orElseThrow();
+      sendRequest(FixMessages.createTradeRequest(expectReply(Kind.EXECUTIONS), fromMs));
+      return;
+    }
+    TradeCaptureEntries executions = new TradeCaptureEntries(entries);
+    OptionalLong unresolvedTimeMs = executions.findUnresolvedTimeMs();
+    if (unresolvedTimeMs.isPresent() && !isRequestWidened) {
+      isRequestWidened = true;
+      long tradeTimeMs =
+          unresolvedTimeMs.getAsLong() - FixMessages.MAX_AMENDED_TRADE_AGE.toMillis();
+      if (tradeTimeMs < fromMs) {
+        sendRequest(FixMessages.createTradeRequest(expectReply(Kind.EXECUTIONS), tradeTimeMs));
+        return;
+      }
+    }
+    applier.applyStatement(
+        generations,
+        begunStates,
+        findStartTimesMs(),
+        // If entries follow after all, even a restarted gateway must request them again.
+        reply.isProvisionallyEmpty() ? Math.min(cursorMs, fromMs) : cursorMs,
+        listedOrders,
+        executions.getEntries());
+    endStatement();
+  }
+
+  /** Returns, for each book, the TransactTime from which it needs the executions. */
+  private Map<Long, Long> findStartTimesMs() {
+    Map<Long, Long> timesMs = new HashMap<>();
+    begunStates.forEach(
+        (book, state) -> timesMs.put(book, Math.min(state.fromMs(), lateEntryTimeMs.get())));
+    return timesMs;
   }
 
   /** Returns the id of the request, which no earlier process has used either. */
   private String expectReply(Kind kind) {
     String requestId = Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36);
-    pendingReply = new StatementReply(kind, requestId, risk.getNames());
+    StatementReply reply = new StatementReply(kind, requestId, risk.getNames());
+    recentReplies.add(reply);
+    if (recentReplies.size() > MAX_RECENT_REPLY_COUNT) {
+      recentReplies.remove();
+    }
+    pendingReply = reply;
     return requestId;
   }
 
@@ -159,7 +242,9 @@ final class StatementRequester {
   }
 
   private void endStatement() {
+    recentReplies.removeIf(reply -> !reply.isClosed());
     pendingReply = null;
+    isRequestWidened = false;
     listedOrders = null;
     applier.setStatementRunning(false);
   }

@@ -11,6 +11,8 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
@@ -43,29 +45,52 @@ import quickfix.field.TransactTime;
  * Reads an ExecutionReport or a TradeCaptureReport in the risk model's terms. Adapt it to the
  * venue. A value that cannot be read throws an {@link IllegalArgumentException} or an {@link
  * ArithmeticException}.
- *
- * @param orderInstrument gives the decimal places if the report has no SecurityID
  */
-record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
+final class VenueReport {
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuuMMdd-")
           .append(DateTimeFormatter.ISO_LOCAL_TIME)
           .toFormatter(Locale.ROOT);
 
+  private final FixFields fields;
+  private final SessionNames names;
+
+  /** Gives the decimal places if the report has no SecurityID. */
+  private long orderInstrument;
+
+  /** The id of its SecurityID, once it has been looked up. */
+  private @Nullable Long instrument;
+
   VenueReport(FixFields fields, SessionNames names) {
-    this(fields, names, 0);
+    this.fields = fields;
+    this.names = names;
+  }
+
+  FixFields fields() {
+    return fields;
   }
 
   VenueReport withOrder(TrackedOrder order) {
-    return new VenueReport(fields, names, order.instrument());
+    VenueReport report = new VenueReport(fields, names);
+    report.orderInstrument = order.instrument();
+    report.instrument = instrument;
+    return report;
+  }
+
+  VenueReport withValues(Map<Integer, String> values) {
+    return new VenueReport(fields.withValues(values), names);
+  }
+
+  ReportType getType() {
+    return isTradeCapture()
+        ? TradeReportTypes.getType(
+            fields, fields.hasTag(ExecType.FIELD) ? getExecutionType() : null)
+        : getExecutionType();
   }
 
   /** Also reads the codes of FIX 4.2, which some venues keep. */
-  ReportType getType() {
-    if (isTradeCapture() && !fields.hasTag(ExecType.FIELD)) {
-      return ReportType.TRADE;
-    }
+  private ReportType getExecutionType() {
     char type =
         switch (fields.getCode(ExecTransType.FIELD)) {
           case ExecTransType.CANCEL -> ExecType.TRADE_CANCEL;
@@ -149,7 +174,10 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
   /** The ClOrdID of a pending request is not its order's yet. */
   @Nullable String findCurrentClientId() {
     char type = fields.getCode(ExecType.FIELD);
-    boolean isPending = type == ExecType.PENDING_CANCEL || type == ExecType.PENDING_REPLACE;
+    boolean isPending =
+        type == ExecType.PENDING_CANCEL
+            || type == ExecType.PENDING_REPLACE
+            || (type == ExecType.ORDER_STATUS && mayAwaitReplacement());
     return isPending && findOriginalId() != null ? findOriginalId() : findClientId();
   }
 
@@ -158,6 +186,16 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     return fields.getCode(ExecType.FIELD) == ExecType.REPLACED && !isResent()
         ? findClientId()
         : null;
+  }
+
+  /**
+   * Returns whether it is a resent confirmation of a replacement that {@code order} still lacks.
+   */
+  boolean isMissedReplacement(TrackedOrder order) {
+    return isResent()
+        && fields.getCode(ExecType.FIELD) == ExecType.REPLACED
+        && order.clientOrderId() != null
+        && order.clientOrderId().equals(findOriginalId());
   }
 
   @Nullable String findOrderId() {
@@ -174,7 +212,10 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
   }
 
   long getInstrument() {
-    return names.getInstrument(fields.getValue(SecurityID.FIELD));
+    if (instrument == null) {
+      instrument = names.getInstrument(fields.getValue(SecurityID.FIELD));
+    }
+    return instrument;
   }
 
   boolean isBuy() {
@@ -260,7 +301,9 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     OrderReport.Builder builder =
         createOrderBuilder(
             mayAwaitReplacement() ? ReportType.DELAYED_STATUS : ReportType.STATUS, order);
-    String clientOrderId = findClientId();
+    // Some venues list a pending order under its current ClOrdID, with that of an earlier version.
+    boolean hasCurrentId = Objects.equals(findClientId(), order.clientOrderId());
+    String clientOrderId = hasCurrentId ? findClientId() : findCurrentClientId();
     return (clientOrderId == null ? builder : builder.setClientOrderId(clientOrderId)).build();
   }
 
@@ -309,6 +352,11 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
             isBust && !fields.hasTag(LastPx.FIELD) ? 0 : getTradePrice())
         .setTimeMs(getTimeMs(TransactTime.FIELD));
     if (isAmendment()) {
+      if (isTradeCapture() && !fields.hasTag(ExecRefID.FIELD)) {
+        throw new IllegalArgumentException(
+            "TradeReportRefID must name a listed trade, or a correction of one, with the same"
+                + " Account, SecurityID and Side");
+      }
       builder.setReferenceId(fields.getValue(ExecRefID.FIELD));
     }
     addSpread(builder);
@@ -329,7 +377,7 @@ record VenueReport(FixFields fields, SessionNames names, long orderInstrument) {
     }
   }
 
-  private boolean isTradeCapture() {
+  boolean isTradeCapture() {
     return MsgType.TRADE_CAPTURE_REPORT.equals(fields.findValue(MsgType.FIELD));
   }
 

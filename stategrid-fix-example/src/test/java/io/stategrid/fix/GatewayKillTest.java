@@ -3,11 +3,11 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.risk.AllowanceControls;
 import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
@@ -86,8 +86,32 @@ class GatewayKillTest extends VenueModelFixture {
 
   @Test
   void statementFreesAllowanceOfKilledGatewayAndKeepsItsWorkingOrders() throws Exception {
-    RiskControls controls = new RiskControls(grid);
-    controls.changeLimits(RiskScope.FIRM, new LimitChange().addBooks(List.of(book)));
+    killGatewayWithAllowance();
+
+    startProcess("none");
+    waitUntil(() -> new AllowanceControls(grid).listAllowances(book).isEmpty());
+    assertEquals(
+        model.getOrders().size() * PRICE,
+        new RiskControls(grid).getUsage(RiskScope.ofBook(book)).worstCases().longAmount());
+  }
+
+  @Test
+  void statementFileFreesAllowanceOfKilledGateway() throws Exception {
+    killGatewayWithAllowance();
+    session.requestHandler = request -> session.sendMessage("j", "372=AF|380=3");
+    long requestCount = countMessages("AF");
+
+    launchProcess("none");
+    waitUntil(() -> countMessages("AF") > requestCount);
+    Reconciler operator = new Reconciler(grid, MODEL, getSessionId().toString());
+    waitUntil(() ->
+        operator.applyPastStatement(book, System.currentTimeMillis(), List.of(), List.of()).status()
+            == RiskStatus.APPLIED);
+    waitUntil(() -> new AllowanceControls(grid).listAllowances(book).isEmpty());
+  }
+
+  private void killGatewayWithAllowance() throws Exception {
+    new RiskControls(grid).changeLimits(RiskScope.FIRM, new LimitChange().addBooks(List.of(book)));
     AllowanceControls allowances = new AllowanceControls(grid);
     startProcess("none");
     session.orderHandler = request -> model.createOrder(request.get(11), book, 1);
@@ -99,12 +123,6 @@ class GatewayKillTest extends VenueModelFixture {
     }
     assertEquals(SIGKILL_EXIT_CODE, process.destroyForcibly().waitFor());
     assertFalse(allowances.listAllowances(book).isEmpty());
-
-    startProcess("none");
-    waitUntil(() -> allowances.listAllowances(book).isEmpty());
-    assertEquals(
-        model.getOrders().size() * PRICE,
-        controls.getUsage(RiskScope.ofBook(book)).worstCases().longAmount());
   }
 
   @Test
@@ -155,17 +173,21 @@ class GatewayKillTest extends VenueModelFixture {
     assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
     model.fillOrder(model.findOrder("m"), 5, "");
 
-    startProcess("none");
+    launchProcess("none");
+    waitUntil(() -> getLimit().halted());
     assertEquals(5, getQuantity(INSTRUMENT));
-    assertTrue(getLimit().halted());
   }
 
   private void startProcess(String blockingEvent) throws Exception {
+    launchProcess(blockingEvent);
+    awaitReconciliation();
+  }
+
+  private void launchProcess(String blockingEvent) throws IOException {
     process =
         TestProcesses.createJvm(
                 SuspendingGateway.class, gridFile, writeSettings(session), blockingEvent)
             .start();
-    awaitReconciliation();
   }
 
   private void killGatewayAt(String event) throws Exception {

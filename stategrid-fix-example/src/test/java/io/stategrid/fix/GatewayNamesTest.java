@@ -16,11 +16,13 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quickfix.ConfigError;
+import quickfix.SessionSettings;
 
 /**
  * A named book with a limit of 1,000,000 dollars, and a future in euros with a multiplier of 25.
@@ -80,6 +82,59 @@ class GatewayNamesTest extends VenueModelFixture {
     assertThrows(
         IllegalArgumentException.class,
         () -> gateway.submitOrder(new Order("a", book, 7203, 1, PRICE)));
+  }
+
+  @Test
+  void readsNumberAsNameOnceItIsRegistered() throws Exception {
+    startGateway("Books=" + bookName + "," + otherBook);
+    long number = 9_000_000 + otherBook;
+    assertEquals(
+        RiskStatus.NO_VALID_MARK, gateway.submitOrder(new Order("a", book, number, 1, PRICE)));
+
+    registry.registerInstrument(new Instrument(Long.toString(number), "", BigDecimal.TEN));
+    sendFill("11=manual|37=V1|48=%d|39=2|38=2|32=2|14=2|151=0".formatted(number));
+    assertEquals(359_980_0000L, getExposure());
+  }
+
+  @Test
+  void readsNamesThatResembleARangeOrAList() throws Exception {
+    String rangeName = (otherBook + 5_000_000) + "-" + (otherBook + 5_000_002);
+    String listName = "Smith, " + otherBook + "th";
+    SessionSettings settings =
+        new SessionSettings(
+            writeSettings(session, "Books=%s, %s,1-2".formatted(rangeName, listName)).toString());
+    assertEquals(
+        Set.of(registry.registerBook(rangeName), registry.registerBook(listName), 1L, 2L),
+        GatewaySettings.parseSettings(settings, registry).books());
+  }
+
+  @Test
+  void readsInputLineWhoseNamesHaveSpaces() {
+    long spacedBook = registry.registerBook("Fund  " + otherBook);
+    assertEquals(
+        new Order("a", spacedBook, future, BigDecimal.ONE, BigDecimal.TEN),
+        RequestLine.parseOrder("a Fund  %d %s 1 10".formatted(otherBook, future.name()), registry));
+  }
+
+  @Test
+  void refusesOrderWhoseNameTheSessionCannotEncode() throws Exception {
+    startGateway("Books=" + bookName + "," + otherBook);
+    Instrument share = registry.registerInstrument(new Instrument("Żywiec", "", BigDecimal.ONE));
+    Order order = new Order("a", book, share, BigDecimal.ONE, BigDecimal.ONE);
+    assertThrows(IllegalArgumentException.class, () -> gateway.submitOrder(order));
+  }
+
+  @Test
+  void reservesOrderOfUnknownNameBeforeItsBookResumes() throws Exception {
+    String name = "NEWCO" + otherBook;
+    model.createOrder("m", book, 900).terms = "48=" + name;
+    gateway = createGateway(grid, session, "Books=" + bookName + "," + otherBook);
+    waitUntil(() -> getLimit().halted());
+
+    registry.registerInstrument(new Instrument(name, "", BigDecimal.ONE));
+    setHalted(book, false);
+    waitUntil(() -> getLimit().unreconciledOrderCount() == 0);
+    assertEquals(900, getReservedQuantity());
   }
 
   private RiskStatus submitFuture(String id, String quantity) {

@@ -95,6 +95,34 @@ class GatewayReplacementTest extends VenueModelFixture {
   }
 
   @Test
+  void cancelsOrderWhoseListedReplacementIsRejected() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    order.terms = "39=E|11=b|41=a";
+    skipNumber();
+    assertTrading(0, 900);
+    order.terms = "";
+    session.sendMessage("9", "37=V1|11=b|41=a|39=0|434=2");
+    assertTrading(0, 400);
+    assertEquals(APPLIED, gateway.cancelOrder("a", "c"));
+  }
+
+  @Test
+  void cancelsOrderWhoseReplacementIsConfirmedOnlyWithPossResend() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 400, PRICE / 2));
+    model.reportEditor = report -> "97=Y|" + report;
+    model.replaceOrder(order, "b", "44=0.5");
+    awaitReconciliation();
+    waitUntil(() -> gateway.cancelOrder("b", "c") == APPLIED);
+  }
+
+  @Test
+  void holdsReplacementThroughCopyOfOtherSessionsReject() throws Exception {
+    assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
+    session.sendMessage("9", "37=W1|11=b|41=a|39=0|434=2|797=Y");
+    assertTrading(0, 900);
+  }
+
+  @Test
   void holdsReplacementThroughFillThatHasItsPendingId() throws Exception {
     assertEquals(APPLIED, replaceOrder("a", "b", 900, PRICE));
     order.terms = "39=E|11=b|41=a";

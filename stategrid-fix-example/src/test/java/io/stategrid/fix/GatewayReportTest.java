@@ -2,7 +2,6 @@ package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import java.util.ArrayList;
@@ -218,9 +217,9 @@ class GatewayReportTest extends VenueModelFixture {
   void haltsAllBooksOfSessionWhenBookIsUnknown(String account) throws Exception {
     model.fillOrder(model.createOrder("m", book, 1), 1, "1=" + account);
     model.fillOrder(order, 4, "");
-    awaitReconciliation();
+    session.awaitProcessing();
+    waitUntil(() -> getLimit().halted() && getLimit(otherBook).halted());
     assertEquals(4, getQuantity(INSTRUMENT));
-    assertTrue(getLimit().halted() && getLimit(otherBook).halted());
   }
 
   @ParameterizedTest

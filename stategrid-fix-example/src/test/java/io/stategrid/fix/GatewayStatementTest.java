@@ -153,6 +153,24 @@ class GatewayStatementTest extends VenueModelFixture {
   }
 
   @Test
+  void keepsReservationOfOrderWhoseEntryCannotBeRead() throws Exception {
+    startGateway();
+    placeOrder("a", 900).terms = "14=0.5";
+    skipNumber();
+    awaitHalt();
+    waitUntil(() -> countMessages("AF") > 2);
+    assertEquals(900, getReservedQuantity());
+  }
+
+  @Test
+  void listedOrderMayOmitItsAccount() throws Exception {
+    startGateway();
+    placeOrder("a", 900).terms = "1=|48=|54=";
+    skipNumber();
+    assertTrading(0, 900);
+  }
+
+  @Test
   void confirmationOfRejectionAfterRestartHaltsNothing() throws Exception {
     startGateway();
     ModelOrder order = placeOrder("a", 100);

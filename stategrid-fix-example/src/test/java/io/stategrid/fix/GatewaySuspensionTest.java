@@ -141,6 +141,7 @@ class GatewaySuspensionTest extends VenueModelFixture {
 
   @Test
   void logoutAtEndTimeSuspendsNothing() throws Exception {
+    session.numberFormat = "%08d";
     LocalTime now = LocalTime.now(ZoneOffset.UTC).withNano(0);
     startGateway(
         "NonStopSession=N",

@@ -40,6 +40,7 @@ final class SocketVenue implements AutoCloseable {
   volatile boolean isAnsweringLogon = true;
   volatile boolean isResettingAtLogon;
   volatile int logonRequestCount;
+  volatile String numberFormat = "%d";
   volatile Duration sendingDelay = Duration.ZERO;
   volatile Runnable logonHandler = () -> {};
   volatile Consumer<Map<Integer, String>> orderHandler = _ -> {};
@@ -118,11 +119,11 @@ final class SocketVenue implements AutoCloseable {
   }
 
   String formatFields(String type, int number, boolean isResent, String body) {
-    return "35=%s|49=%s|56=GATEWAY|34=%d|%s52=%s|%s"
+    return "35=%s|49=%s|56=GATEWAY|34=%s|%s52=%s|%s"
         .formatted(
             type,
             name,
-            number,
+            numberFormat.formatted(number),
             isResent ? "43=Y|" : "",
             TIME_FORMAT.format(LocalDateTime.now(ZoneOffset.UTC).minus(sendingDelay)),
             body.isEmpty() ? "" : body + "|");

@@ -236,7 +236,7 @@ final class VenueModel {
             .map(VenueModel::formatTradeCapture)
             .toList();
     String fields = "568=" + request.get(568) + "|748=" + entries.size();
-    session.sendMessage("AQ", fields + "|569=1|749=0|750=0");
+    session.sendMessage("AQ", fields + "|569=1|749=0|750=" + (entries.isEmpty() ? 1 : 0));
     tradeReplyEditor
         .apply(formatReply(entries, fields))
         .forEach(entry -> session.sendMessage("AE", entry));

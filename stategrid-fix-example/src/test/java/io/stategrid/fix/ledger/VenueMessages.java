@@ -62,7 +62,8 @@ final class VenueMessages {
     List<FixMessage> reply = new ArrayList<>();
     reply.add(
         FixMessage.ofType("AQ")
-            .withFields(fields + "749=0|750=0|")
+            .withFields(fields + "749=0|")
+            .withField(750, executions.isEmpty() ? 1 : 0)
             .withField(569, request.findValue(569)));
     for (Execution execution : executions) {
       FixMessage entry =

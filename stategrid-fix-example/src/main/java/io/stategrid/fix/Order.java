@@ -2,6 +2,8 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.Instrument;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -12,12 +14,28 @@ import java.util.regex.Pattern;
  * @param instrument the position's row key, whose name or number is sent as SecurityID
  * @param quantity positive to buy, negative to sell
  * @param price the limit price; it and {@code quantity} have the instrument's decimal places
+ * @param legs what a fill of a spread trades; they are reserved and checked, but not sent
  */
-public record Order(String clientOrderId, long book, long instrument, long quantity, long price) {
+public record Order(
+    String clientOrderId, long book, long instrument, long quantity, long price, List<Leg> legs) {
+  /**
+   * A leg of a spread.
+   *
+   * @param quantity what a complete fill of the order buys (positive) or sells, with the decimal
+   *     places of {@code instrument}
+   */
+  public record Leg(long instrument, long quantity) {}
+
   private static final Pattern ID_PATTERN = Pattern.compile("\\p{Graph}{1,64}");
 
   public Order {
     checkId(clientOrderId);
+    legs = List.copyOf(legs);
+  }
+
+  /** Creates an order without legs. */
+  public Order(String clientOrderId, long book, long instrument, long quantity, long price) {
+    this(clientOrderId, book, instrument, quantity, price, List.of());
   }
 
   static void checkId(String clientOrderId) {
@@ -40,5 +58,12 @@ public record Order(String clientOrderId, long book, long instrument, long quant
         instrument.id(),
         instrument.encodeQuantity(quantity),
         instrument.encodePrice(price));
+  }
+
+  /** Returns this order with a further leg, of which a complete fill trades {@code legQuantity}. */
+  public Order withLeg(Instrument leg, BigDecimal legQuantity) {
+    List<Leg> newLegs = new ArrayList<>(legs);
+    newLegs.add(new Leg(leg.id(), leg.encodeQuantity(legQuantity)));
+    return new Order(clientOrderId, book, instrument, quantity, price, newLegs);
   }
 }

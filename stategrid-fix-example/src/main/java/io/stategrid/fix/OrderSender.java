@@ -123,6 +123,10 @@ final class OrderSender implements AutoCloseable {
     if (!books.getBooks().contains(book)) {
       return RiskStatus.UNKNOWN_BOOK;
     }
+    if (!order.legs().isEmpty()) {
+      throw new IllegalArgumentException(
+          "replacement=" + order.clientOrderId() + " must have no legs; it keeps its order's");
+    }
     Long generation = awaitBook(book, System.nanoTime(), session.getLastNumber());
     if (generation == null) {
       return getRefusal(book);

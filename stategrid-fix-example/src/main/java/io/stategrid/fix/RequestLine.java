@@ -16,8 +16,10 @@ final class RequestLine {
   private static final Pattern REPLACEMENT = Pattern.compile("(?i)(.*\\S)\\s+replaces\\s+(\\S+)");
   private static final Pattern ORDER =
       Pattern.compile("(\\S+)\\s+(\\S+\\s.*\\S)\\s+(\\S+)\\s+(\\S+)");
+  private static final Pattern LAST_LEG =
+      Pattern.compile("(?i)(.*\\s[-+0-9.e]+)\\s+leg\\s+(.*\\S)\\s+(\\S+)");
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
-  private static final int MAX_LINE_LENGTH = 1000;
+  private static final int MAX_LINE_LENGTH = 4000;
 
   private RequestLine() {}
 
@@ -42,13 +44,21 @@ final class RequestLine {
     return order.clientOrderId() + " " + status;
   }
 
-  /** Exactly one separator must divide the middle fields into a book and an instrument. */
   static Order parseOrder(String text, Registry registry) {
+    Matcher leg = LAST_LEG.matcher(text);
+    return leg.matches()
+        ? parseOrder(leg.group(1), registry)
+            .withLeg(registry.getInstrument(leg.group(2)), new BigDecimal(leg.group(3)))
+        : parseTerms(text, registry);
+  }
+
+  /** Exactly one separator must divide the middle fields into a book and an instrument. */
+  private static Order parseTerms(String text, Registry registry) {
     Matcher fields = ORDER.matcher(text);
     if (!fields.matches()) {
       throw new IllegalArgumentException(
-          "expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE [replaces ORDER_ID], or REQUEST_ID"
-              + " cancels ORDER_ID");
+          "expected ORDER_ID BOOK INSTRUMENT QUANTITY PRICE [leg INSTRUMENT QUANTITY]... [replaces"
+              + " ORDER_ID], or REQUEST_ID cancels ORDER_ID");
     }
     String names = fields.group(2);
     List<Order> orders = new ArrayList<>();

@@ -125,7 +125,12 @@ final class RiskClient {
   }
 
   private static OrderArguments createArguments(Order order, String rowKey) {
-    return new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey, true);
+    OrderArguments arguments =
+        new OrderArguments(order.instrument(), order.quantity(), order.price(), rowKey, true);
+    for (Order.Leg leg : order.legs()) {
+      arguments = arguments.withLeg(leg.instrument(), leg.quantity());
+    }
+    return arguments;
   }
 
   private RiskStatus logDecision(Order order, OrderDecision decision) {

@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.risk.Firm;
+import io.stategrid.risk.Instrument;
 import io.stategrid.risk.InstrumentArguments;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
@@ -53,22 +54,26 @@ final class SessionNames {
    * @throws IllegalArgumentException if the venue's reports would name another book or instrument
    */
   void prepareOrder(Order order) {
-    String securityId = registry.getInstrument(order.instrument()).name();
-    if (registry.getInstrument(securityId).id() != order.instrument()) {
+    prepareHolding(new Holding(order.book(), order.instrument()));
+    order.legs().forEach(leg -> prepareHolding(new Holding(order.book(), leg.instrument())));
+  }
+
+  private void prepareHolding(Holding holding) {
+    Instrument instrument = registry.getInstrument(holding.instrument());
+    if (registry.getInstrument(instrument.name()).id() != instrument.id()) {
       throw new IllegalArgumentException(
           "SecurityID=%s stands for another instrument than id=%d"
-              .formatted(securityId, order.instrument()));
+              .formatted(instrument.name(), instrument.id()));
     }
-    Holding holding = new Holding(order.book(), order.instrument());
     if (holdings.contains(holding)) {
       return;
     }
-    checkEncodable("Account", registry.formatId(order.book()));
-    checkEncodable("SecurityID", securityId);
-    if (Firm.isNamed(order.instrument()) && !hasValidMark(order)) {
-      registry.addInstrument(order.book(), registry.getInstrument(order.instrument()));
+    checkEncodable("Account", registry.formatId(holding.book()));
+    checkEncodable("SecurityID", instrument.name());
+    if (Firm.isNamed(instrument.id()) && !hasValidMark(holding)) {
+      registry.addInstrument(holding.book(), instrument);
       long startNs = System.nanoTime();
-      while (!hasValidMark(order) && System.nanoTime() - startNs < FIRST_MARK_TIMEOUT.toNanos()) {
+      while (!hasValidMark(holding) && System.nanoTime() - startNs < FIRST_MARK_TIMEOUT.toNanos()) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }
@@ -85,9 +90,9 @@ final class SessionNames {
     }
   }
 
-  private boolean hasValidMark(Order order) {
+  private boolean hasValidMark(Holding holding) {
     return grid.update(
-                RiskModel.CHECK_MARK, order.book(), new InstrumentArguments(order.instrument()))
+                RiskModel.CHECK_MARK, holding.book(), new InstrumentArguments(holding.instrument()))
             .outcome()
         == Outcome.APPLIED;
   }

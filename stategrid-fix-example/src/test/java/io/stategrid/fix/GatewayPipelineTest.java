@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,7 @@ class GatewayPipelineTest extends VenueModelFixture {
   /** The asynchronous updates of the selected processor, which have not reached the grid. */
   private final Queue<Runnable> heldUpdates = new ConcurrentLinkedQueue<>();
 
+  private final AtomicInteger sourceUpdateCount = new AtomicInteger();
   private volatile String heldProcessor = "";
 
   @Test
@@ -48,6 +51,37 @@ class GatewayPipelineTest extends VenueModelFixture {
 
     releaseUpdates();
     assertUninterrupted(50, 50);
+  }
+
+  @Test
+  void renewsLeasesAfterSequenceResetWhileAReportIsAlwaysInFlight() throws Exception {
+    startGateway(createHoldingMember());
+    ModelOrder order = placeOrder("a", 100);
+    synchronized (session) {
+      session.sendMessage("4", "36=5000000");
+      session.resetOwnSequence(5_000_000);
+    }
+    awaitReconciliation();
+    int countBeforeRenewal = sourceUpdateCount.get();
+    waitUntil(() -> sourceUpdateCount.get() > countBeforeRenewal);
+
+    session.isResettingAtLogon = true;
+    breakConnection();
+    awaitDisconnection();
+    session.isAccepting = true;
+    waitUntil(() -> getLimit().unreconciledOrderCount() > 0);
+    waitUntil(() -> getLimit().unreconciledOrderCount() == 0);
+    heldProcessor = REPORT_PROCESSOR;
+    model.sendReport(order, "D", "");
+    int firstCount = sourceUpdateCount.get();
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (sourceUpdateCount.get() < firstCount + 10) {
+      assertTrue(System.nanoTime() - deadlineNs < 0, "no lease was renewed for 60 s");
+      model.sendReport(order, "D", "");
+      waitUntil(() -> heldUpdates.size() == 2);
+      heldUpdates.remove().run();
+    }
+    releaseUpdates();
   }
 
   @Test
@@ -115,6 +149,10 @@ class GatewayPipelineTest extends VenueModelFixture {
             Grid.class.getClassLoader(),
             new Class<?>[] {Grid.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("updateAsync")
+                  && ((Processor<?, ?>) arguments[0]).getName().equals("risk.change_source")) {
+                sourceUpdateCount.incrementAndGet();
+              }
               if (!method.getName().equals("updateAsync")
                   || !((Processor<?, ?>) arguments[0]).getName().equals(heldProcessor)) {
                 return method.invoke(grid, arguments);

@@ -3,8 +3,12 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.LimitChange;
 import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +50,23 @@ class GatewaySpreadTest extends VenueModelFixture {
       assertUninterrupted(spread.filledQuantity, spread.getLeaves());
     }
     assertEquals(List.of(-100L, 0L), List.of(getQuantity(8), getQuantity(SPREAD_INSTRUMENT)));
+  }
+
+  @Test
+  void checksAndReservesDeclaredLegs() throws Exception {
+    grid.update(RiskModel.MARK, book, new MarkArguments(8, PRICE, 0));
+    new RiskControls(grid)
+        .changeLimits(RiskScope.ofBook(book), new LimitChange().setPositionLimit(8, 150));
+    String terms = " %d %d 100 1 leg 7 100 leg 8 -100".formatted(book, SPREAD_INSTRUMENT);
+    Registry registry = new Registry(grid);
+
+    assertEquals("a APPLIED", RequestLine.submitRequest("a" + terms, gateway, registry));
+    assertEquals(
+        "b POSITION_LIMIT_EXCEEDED", RequestLine.submitRequest("b" + terms, gateway, registry));
+    session.awaitProcessing();
+    model.endOrder(model.findOrder("a"), "4", "");
+    assertUninterrupted(0, 0);
+    assertEquals("c APPLIED", RequestLine.submitRequest("c" + terms, gateway, registry));
   }
 
   @Test

@@ -50,7 +50,7 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     CHECK_PARTIAL_CUTOFF
   }
 
-  private static final int BATCH_HEADER_LENGTH = 5 * Long.BYTES;
+  private static final int BATCH_HEADER_LENGTH = 7 * Long.BYTES;
 
   /** The source that suspends a book while its quantities are replaced. */
   static final String SOURCE_NAME = "import";
@@ -166,6 +166,17 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
 
   @Nullable AssumedCutoff decodeAssumedCutoff() {
     return getValue(3) == 0 ? null : new AssumedCutoff(getValue(3), getValue(4));
+  }
+
+  /** Gives {@code times} to the marks of a result of {@link #loadPositions}. */
+  public BookLoad withMarkTimes(MarkTimes times) {
+    ByteBuffer buffer = ByteBuffer.wrap(arguments.clone());
+    buffer.position(5 * Long.BYTES).putLong(times.fileTimeMs()).putLong(times.exportedTimeMs());
+    return new BookLoad(name, runId, kind, buffer.array());
+  }
+
+  MarkTimes decodeMarkTimes() {
+    return new MarkTimes(getValue(5), getValue(6));
   }
 
   boolean hasInvalidMarks() {

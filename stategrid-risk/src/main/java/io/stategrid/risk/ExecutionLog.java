@@ -10,7 +10,7 @@ import java.time.Duration;
 
 /**
  * A page of one position's executions, in booking order. The row key of the newest page is the
- * instrument. A full page moves to a string key with its index.
+ * instrument. A full page moves to a string key with its index, in a table with a retention.
  *
  * @param earlierMaxTimeMs the latest time in all earlier pages
  * @param entries the signed quantity, the time and the original trade's time of each execution
@@ -19,6 +19,10 @@ import java.time.Duration;
 record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
   /** The rows have the retention that {@link RiskModel} declares, which is at least this long. */
   private static final Table<ExecutionLog> TABLE = createTable(Duration.ofMillis(1));
+
+  /** A newest page never expires, so that it shows whether the earlier pages have. */
+  static final Table<ExecutionLog> HEAD_TABLE =
+      Table.ofReplicasOnly("risk.execution_log_heads", ExecutionLog.class);
 
   private static final LongField<ExecutionLog> PAGE_INDEX =
       TABLE.getSchema().getLongField("pageIndex");
@@ -41,7 +45,10 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
   @SuppressWarnings("ByteBufferBackingArray") // BUFFER is allocated on the heap.
   static void appendEntry(
       ProcessorContext context, long instrument, long quantity, long timeMs, long tradeTimeMs) {
-    Row<ExecutionLog> page = context.getRow(TABLE, instrument);
+    Row<ExecutionLog> page = context.getRow(HEAD_TABLE, instrument);
+    if (!page.exists()) {
+      migrateHead(context.getRow(TABLE, instrument), page);
+    }
     ByteBuffer entries = BUFFER.get();
     entries.position(page.copyBytes(ENTRIES, entries.array(), 0));
     if (!entries.hasRemaining()) {
@@ -74,7 +81,10 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
   static long sumLaterExecutions(
       ProcessorContext context, long instrument, long cutoffMs, Runnable doubtHandler) {
     long sum = 0;
-    Row<ExecutionLog> page = context.getRow(TABLE, instrument);
+    Row<ExecutionLog> page = context.getRow(HEAD_TABLE, instrument);
+    if (!page.exists()) {
+      page = context.getRow(TABLE, instrument);
+    }
     while (page.exists()) {
       for (ByteBuffer entries = ByteBuffer.wrap(page.getBytes(ENTRIES)); entries.hasRemaining(); ) {
         long quantity = entries.getLong();
@@ -96,6 +106,14 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
       }
     }
     return sum;
+  }
+
+  /** Release 0.4 stored the newest page with the others. */
+  private static void migrateHead(Row<ExecutionLog> storedHead, Row<ExecutionLog> head) {
+    if (storedHead.exists()) {
+      head.set(storedHead.get());
+      storedHead.delete();
+    }
   }
 
   private static Row<ExecutionLog> getFullPage(

@@ -46,6 +46,13 @@ public record FxRate(
     return new FxRate(currency, rate, EXPIRED_TIME_MS);
   }
 
+  /**
+   * Returns a copy that {@link Registry#setFxRate} stores as set at {@code wallTimeMs}, not now.
+   */
+  public FxRate createBackdatedCopy(long wallTimeMs) {
+    return new FxRate(currency, rate, -wallTimeMs);
+  }
+
   /** Returns whether this rate permits orders at {@code wallTimeMs}; 0 is the default age. */
   public boolean isValid(long wallTimeMs, int maxMarkAgeSeconds) {
     return Marks.isRateValid(wallTimeMs, timeMs, Marks.getMaxAgeSeconds(maxMarkAgeSeconds));

@@ -103,7 +103,8 @@ final class ImportFence {
                   load.decodeCutoffMs(),
                   isPartial,
                   load.hasInvalidMarks(),
-                  load.decodeAssumedCutoff()),
+                  load.decodeAssumedCutoff(),
+                  load.decodeMarkTimes()),
               result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {

@@ -32,16 +32,21 @@ final class ImportProcessor {
       Row<ImportState> completion = getCompletion(context, step.name(), step.positionDigest());
       ImportState times = completion.exists() ? completion.get() : state;
       long cutoffMs =
-          completion.exists() && !hasNewCutoff(times, step) ? times.cutoffMs() : step.cutoffMs();
+          completion.exists() && !hasNewCutoff(context, times, step)
+              ? times.cutoffMs()
+              : step.cutoffMs();
       row.set(
           createState(
+              context,
               true,
               step.withTimes(cutoffMs, times.startTimeMs()),
               step.fileDigest(),
               state.loadStartTimeMs()));
       completion.set(row.get());
     } else if (hasClaim && step.kind() == ImportStep.Kind.CONFIRM_FILE && state.fileDigest() == 0) {
-      row.set(createState(state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
+      row.set(
+          createState(
+              context, state.complete(), step, step.fileDigest(), context.getPartitionTimeMs()));
     }
     result.set(
         new ImportStep.Result(
@@ -63,7 +68,7 @@ final class ImportProcessor {
     // Only a cutoff tells a file apart from one that is known by its number of positions.
     boolean hasNewCutoff =
         isKnownFile
-            ? hasNewCutoff(completion.get(), step)
+            ? hasNewCutoff(context, completion.get(), step)
             : step.positionCount() > 0
                 && step.cutoffMs() != 0
                 && step.cutoffMs() < step.startTimeMs();
@@ -88,7 +93,11 @@ final class ImportProcessor {
             : step;
     row.set(
         createState(
-            isComplete, firstRun, isComplete || isResumed ? step.fileDigest() : 0, startTimeMs));
+            context,
+            isComplete,
+            firstRun,
+            isComplete || isResumed ? step.fileDigest() : 0,
+            startTimeMs));
     long elapsedMs = startTimeMs == 0 ? 0 : context.getPartitionTimeMs() - startTimeMs;
     return new ImportStep.Result(
         true,
@@ -106,10 +115,13 @@ final class ImportProcessor {
 
   /**
    * A file cannot include an execution after its first import, so a later cutoff is no correction.
+   * After an accepted loss, a book may have lost the same cutoff.
    */
-  private static boolean hasNewCutoff(ImportState completion, ImportStep step) {
+  private static boolean hasNewCutoff(
+      ProcessorContext context, ImportState completion, ImportStep step) {
     return step.cutoffMs() != 0
-        && step.cutoffMs() != completion.cutoffMs()
+        && (step.cutoffMs() != completion.cutoffMs()
+            || context.getLossEpoch() != completion.lossEpoch())
         && step.cutoffMs() <= completion.startTimeMs();
   }
 
@@ -126,7 +138,11 @@ final class ImportProcessor {
   }
 
   private static ImportState createState(
-      boolean isComplete, ImportStep step, long fileDigest, long loadStartTimeMs) {
+      ProcessorContext context,
+      boolean isComplete,
+      ImportStep step,
+      long fileDigest,
+      long loadStartTimeMs) {
     return new ImportState(
         isComplete,
         step.positionCount(),
@@ -136,7 +152,8 @@ final class ImportProcessor {
         step.runId(),
         loadStartTimeMs,
         step.cutoffMs(),
-        step.startTimeMs());
+        step.startTimeMs(),
+        context.getLossEpoch());
   }
 
   /** Returns the row of a completion whose file is known only by its number of positions. */

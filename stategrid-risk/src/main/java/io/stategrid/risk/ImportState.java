@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param loadStartTimeMs the partition's time when {@code fileDigest} was set
  * @param cutoffMs the file's stated cutoff, or 0
  * @param startTimeMs the wall time of the file's first run; 0 in a row of release 0.4 or earlier
+ * @param lossEpoch the cluster's loss epoch at the last write
  */
 public record ImportState(
     boolean complete,
@@ -29,7 +30,8 @@ public record ImportState(
     long runId,
     long loadStartTimeMs,
     long cutoffMs,
-    long startTimeMs) {
+    long startTimeMs,
+    long lossEpoch) {
   public static final Table<ImportState> TABLE = Table.of("risk.imports", ImportState.class);
 
   /** The routing key of every row. */
@@ -54,6 +56,7 @@ public record ImportState(
         limitDigest,
         runId,
         loadStartTimeMs,
+        0,
         0,
         0);
   }

@@ -60,8 +60,8 @@ public record ImportStep(
    * @param hadEarlierRun whether another run has had the name, and may still have loads in flight
    * @param hasOtherBooks whether the new limits are in a file without positions that lists other
    *     books
-   * @param hasNewCutoff whether the file has another cutoff than at its completion, which it must
-   *     therefore replace
+   * @param hasNewCutoff whether the file must be loaded again, because it has another cutoff than
+   *     at its completion, or a loss was accepted since
    * @param cutoffMs that of the resumed run, or else of this one
    * @param startTimeMs that of the resumed run, or else of this one
    */

@@ -23,7 +23,8 @@ final class LoadProcessors {
       long cutoffMs,
       boolean isPartial,
       boolean hasInvalidMarks,
-      @Nullable AssumedCutoff assumedCutoff) {}
+      @Nullable AssumedCutoff assumedCutoff,
+      MarkTimes markTimes) {}
 
   private LoadProcessors() {}
 
@@ -107,12 +108,14 @@ final class LoadProcessors {
 
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), new Mode(false, 0, false, false, null), result);
+    loadBatch(
+        context, arguments.get(), new Mode(false, 0, false, false, null, MarkTimes.NONE), result);
   }
 
   static void reloadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
-    loadBatch(context, arguments.get(), new Mode(true, 0, false, false, null), result);
+    loadBatch(
+        context, arguments.get(), new Mode(true, 0, false, false, null, MarkTimes.NONE), result);
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
@@ -177,7 +180,8 @@ final class LoadProcessors {
       if (!position.exists() || position.getBoolean(Position.MARK_ONLY)) {
         boolean hasTick =
             Marks.hasRecentTick(
-                context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds());
+                    context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds())
+                && Marks.isWrittenSince(context, position, mode.markTimes().fileTimeMs());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
         if (cutoffMs == 0) {
           if (assumedCutoff == null) {
@@ -230,7 +234,15 @@ final class LoadProcessors {
       long quantity,
       long price,
       long sequence) {
+    long exportedTimeMs = mode.markTimes().exportedTimeMs();
+    int writeSeconds =
+        exportedTimeMs == 0
+            ? 0
+            : Marks.findExportedWriteSeconds(context, position, price, exportedTimeMs);
     PositionRows.importPosition(context, position, quantity, price, sequence);
+    if (exportedTimeMs != 0) {
+      position.setInt(Position.MARK_WRITE_SECONDS, writeSeconds);
+    }
     if (mode.hasInvalidMarks()) {
       position.setBoolean(Position.IMPORTED, false);
     }

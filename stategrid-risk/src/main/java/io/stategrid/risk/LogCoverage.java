@@ -19,7 +19,7 @@ record LogCoverage(long startTimeMs) {
 
   private static final LongField<LogCoverage> START_TIME_MS =
       TABLE.getSchema().getLongField("startTimeMs");
-  private static final long KEY = 0;
+  static final long KEY = 0;
 
   /** Records that the book's first execution is logged. */
   static void markComplete(ProcessorContext context) {

@@ -36,6 +36,11 @@ public record MarkClock(long partitionTimeMs, long lastRebootTimeMs, long wallTi
         && (terms == null || Marks.isRateValid(wallTimeMs, terms.fxRateTimeMs(), maxAgeSeconds));
   }
 
+  /** Returns the earliest wall time at which the mark of {@code position} may have been set. */
+  public long getMarkTimeMs(Position position) {
+    return Marks.toWallTimeMs(partitionTimeMs, wallTimeMs, position.markWriteSeconds());
+  }
+
   private static void reportClock(
       ProcessorContext context, Value<InstrumentArguments> unused, Value<MarkClock> result) {
     result.set(

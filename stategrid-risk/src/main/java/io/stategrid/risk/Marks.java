@@ -80,6 +80,40 @@ final class Marks {
         && isYoungerThan(context, position, (long) FEED_TIMEOUT_SECONDS + elapsedSeconds);
   }
 
+  /** Returns whether the mark was certainly written at or after {@code wallTimeMs}. */
+  static boolean isWrittenSince(ProcessorContext context, Row<Position> position, long wallTimeMs) {
+    return toWallTimeMs(
+            context.getPartitionTimeMs(),
+            context.getWallTimeMs(),
+            position.getInt(Position.MARK_WRITE_SECONDS))
+        >= wallTimeMs;
+  }
+
+  /** Returns the earliest wall time of a mark with {@code writeSeconds}. */
+  static long toWallTimeMs(long partitionTimeMs, long wallTimeMs, int writeSeconds) {
+    int elapsedSeconds = (int) (partitionTimeMs / 1000) - writeSeconds;
+    return wallTimeMs - partitionTimeMs % 1000 - elapsedSeconds * 1000L;
+  }
+
+  /**
+   * Returns the write time of a {@code price} from an export, which is no news: that of the
+   * exported mark, or of an equal stored one if it is later. Without either, it is the present.
+   */
+  static int findExportedWriteSeconds(
+      ProcessorContext context, Row<Position> position, long price, long exportedTimeMs) {
+    boolean isStored =
+        position.getLong(Position.MARK_PRICE) == price
+            && (position.getBoolean(Position.TICKED) || position.getBoolean(Position.IMPORTED));
+    int storedSeconds = position.getInt(Position.MARK_WRITE_SECONDS);
+    if (exportedTimeMs == MarkTimes.UNKNOWN_TIME_MS) {
+      return isStored ? storedSeconds : getTimeSeconds(context);
+    }
+    long ageMs = Math.max(0, context.getWallTimeMs() - exportedTimeMs);
+    return isStored && isWrittenSince(context, position, exportedTimeMs - 1000)
+        ? storedSeconds
+        : (int) ((context.getPartitionTimeMs() - ageMs) / 1000);
+  }
+
   /**
    * Records that a tick or an import has published {@code price} now, and returns the position's
    * new mark price. A price of 0 invalidates the mark, and keeps the last price.

@@ -148,7 +148,11 @@ final class RegistryProcessors {
     FxRate rate = arguments.get();
     Row<FxRate> row = getRateRow(context, rate.currency());
     if (rate.timeMs() != FxRate.EXPIRED_TIME_MS) {
-      long timeMs = Math.max(context.getWallTimeMs(), row.get().timeMs() + 1);
+      long setTimeMs =
+          rate.timeMs() < 0
+              ? Math.min(-rate.timeMs(), context.getWallTimeMs())
+              : context.getWallTimeMs();
+      long timeMs = Math.max(setTimeMs, row.get().timeMs() + 1);
       row.set(new FxRate(rate.currency(), rate.rate(), timeMs));
     } else if (!row.exists()) {
       row.set(rate);

@@ -316,6 +316,7 @@ public final class RiskModel {
             LogCoverage.TABLE,
             LossConfirmation.TABLE,
             ExecutionLog.createTable(executionRetention),
+            ExecutionLog.HEAD_TABLE,
             BookSources.Lease.TABLE,
             ImportState.TABLE,
             ImportFence.TABLE,

@@ -1,6 +1,8 @@
 package io.stategrid.risk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,43 @@ class ImportCutoffTest extends BookFixture {
     book.advanceTime(Duration.ofSeconds(2));
     loadPositions(3000, 10);
     assertEquals(10, book.countWrittenRows(ImportCutoff.TABLE));
+  }
+
+  @Test
+  void cutoffBeforeExpiredExecutionsAddsThemOrHaltsBook() {
+    long cutoffMs = book.getWallTimeMs();
+    applyTrade("1", "", 5, 1);
+    book.advanceTime(RiskModel.DEFAULT_EXECUTION_RETENTION.plusDays(1));
+    replaceQuantity(100, cutoffMs);
+    assertEquals(105, getQuantity(INSTRUMENT));
+    assertFalse(getLimit().halted());
+
+    for (int index = 2; index < 10; index++) {
+      applyTrade(Integer.toString(index), "", 5, 1);
+    }
+    book.advanceTime(RiskModel.DEFAULT_EXECUTION_RETENTION.plusDays(1));
+    replaceQuantity(100, cutoffMs);
+    assertTrue(getLimit().halted());
+  }
+
+  @Test
+  void completedFileWithCutoffIsLoadedAgainAfterAcceptedLoss() {
+    long timeMs = book.getWallTimeMs();
+    ImportStep step = new ImportStep(ImportStep.Kind.CLAIM, "D", 1, 1, 3, 5, 0, timeMs - 1, timeMs);
+    book.update(RiskModel.ADVANCE_IMPORT, step);
+    book.update(RiskModel.ADVANCE_IMPORT, step.withKind(ImportStep.Kind.COMPLETE));
+    assertFalse(book.update(RiskModel.ADVANCE_IMPORT, step).hasNewCutoff());
+    book.createBackup().run();
+    assertTrue(book.update(RiskModel.ADVANCE_IMPORT, step).hasNewCutoff());
+  }
+
+  private void replaceQuantity(long quantity, long cutoffMs) {
+    book.update(RiskModel.CLAIM_BOOK, new BookClaim("D", 1, 1, LIMIT, true, false));
+    PositionBatch batch = new PositionBatch(0);
+    batch.addPosition(INSTRUMENT, quantity, 1);
+    book.update(
+        RiskModel.LOAD_BOOK,
+        BookLoad.loadPositions(batch.takeArguments(), true, cutoffMs, false).withRun("D", 1));
   }
 
   private OrderReport createOtherTrade(long quantity) {

@@ -18,6 +18,7 @@ public final class Book {
   private boolean hasOtherLimits;
   private @Nullable Long limit;
   private boolean isLimitAmbiguous;
+  private long exportedMarkTimeMs;
   private @Nullable BookState state;
   private boolean hasStateValues = true;
 
@@ -60,6 +61,15 @@ public final class Book {
 
   void setLimitAmbiguous(boolean isAmbiguous) {
     isLimitAmbiguous = isAmbiguous;
+  }
+
+  /** See {@link io.stategrid.risk.MarkTimes#exportedTimeMs}. */
+  public long getExportedMarkTimeMs() {
+    return exportedMarkTimeMs;
+  }
+
+  public void setExportedMarkTimeMs(long timeMs) {
+    exportedMarkTimeMs = timeMs;
   }
 
   /** Returns null if the file says nothing about it. */

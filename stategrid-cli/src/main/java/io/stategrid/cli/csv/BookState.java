@@ -75,6 +75,32 @@ public record BookState(
         executionsChecksum);
   }
 
+  /** Returns this state for an unreconciled book, which may lack orders and executions. */
+  public BookState withMissingReports() {
+    return new BookState(
+        halted,
+        reserved,
+        maxMarkAgeSeconds,
+        true,
+        hasExecutions,
+        hasHadOrders,
+        hasOpenOrders ? ordersChecksum : toChecksum(0),
+        executionsChecksum);
+  }
+
+  /** Returns this state with a halt. */
+  public BookState withHalt() {
+    return new BookState(
+        true,
+        reserved,
+        maxMarkAgeSeconds,
+        hasOpenOrders,
+        hasExecutions,
+        hasHadOrders,
+        ordersChecksum,
+        executionsChecksum);
+  }
+
   /** Returns this state for a book that has had an order. */
   public BookState withPastOrders() {
     return new BookState(

@@ -24,6 +24,7 @@ enum Column {
   ORDERS_CHECKSUM(0, "orderschecksum"),
   EXECUTIONS_CHECKSUM(0, "executionschecksum"),
   HAS_OTHER_LIMITS(0, "hasotherlimits"),
+  LIMITS_CHECKSUM(0, "limitschecksum"),
   MARK_INVALID(0, "markinvalid"),
   ROW_COUNT(0, "rowcount"),
   FILE_QUANTITY(0, "filequantity"),

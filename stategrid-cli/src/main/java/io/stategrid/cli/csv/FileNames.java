@@ -3,6 +3,7 @@ package io.stategrid.cli.csv;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.FxRate;
 import io.stategrid.risk.Instrument;
+import io.stategrid.risk.MarkTimes;
 import io.stategrid.risk.NameKind;
 import io.stategrid.risk.PositionTerms;
 import io.stategrid.risk.Registry;
@@ -32,6 +33,7 @@ public final class FileNames {
   private final Long2ObjectHashMap<Instrument> instrumentsById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<PositionTerms> termsById = new Long2ObjectHashMap<>();
   private final Map<String, FxRate> ratesByCurrency = new TreeMap<>();
+  private final Map<String, Long> exportedRateTimesMs = new HashMap<>();
   private String baseCurrency = "";
   private Set<String> statedCurrencies = Set.of();
 
@@ -60,6 +62,11 @@ public final class FileNames {
   /** Returns the rate of each foreign currency. One that is not the cluster's has the time 0. */
   public Map<String, FxRate> getRatesByCurrency() {
     return ratesByCurrency;
+  }
+
+  /** Returns when each rate of an export was set, or {@link MarkTimes#UNKNOWN_TIME_MS}. */
+  public Map<String, Long> getExportedRateTimesMs() {
+    return exportedRateTimesMs;
   }
 
   public void putRate(FxRate rate) {

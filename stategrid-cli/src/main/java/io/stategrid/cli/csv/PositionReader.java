@@ -2,6 +2,7 @@ package io.stategrid.cli.csv;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.Firm;
+import io.stategrid.risk.MarkTimes;
 import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Registry;
 import java.io.IOException;
@@ -142,6 +143,13 @@ public final class PositionReader {
     names.setCurrencies(
         names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());
     List<Book> bookList = books.values().stream().map(entry -> entry.book).toList();
+    if (isExport) {
+      bookList.forEach(book -> book.setExportedMarkTimeMs(MarkTimes.UNKNOWN_TIME_MS));
+      names.getRatesByCurrency().keySet().stream()
+          .filter(currency -> !rowCurrencies.hasOptionRate(currency))
+          .forEach(
+              currency -> names.getExportedRateTimesMs().put(currency, MarkTimes.UNKNOWN_TIME_MS));
+    }
     PositionFile file =
         new PositionFile(
             bookList,

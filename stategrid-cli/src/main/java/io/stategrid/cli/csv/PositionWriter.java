@@ -7,12 +7,7 @@ import io.stategrid.risk.Instrument;
 import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -50,49 +45,49 @@ public final class PositionWriter {
    * any book needs them. The file appears complete or not at all.
    */
   public static void writeFile(Path file, PositionFile content) throws IOException {
+    writeFile(file, content, 0);
+  }
+
+  /** {@code limitsChecksum} makes two exports differ if only their other limits or halts do. */
+  public static void writeFile(Path file, PositionFile content, long limitsChecksum)
+      throws IOException {
+    ExportFiles.writeFile(
+        file,
+        output -> {
+          CsvWriter writer = CsvWriter.builder().build(output);
+          writeRows(writer, content, limitsChecksum);
+          writer.flush();
+        });
+  }
+
+  private static void writeRows(CsvWriter writer, PositionFile content, long limitsChecksum) {
     List<Book> books = content.books();
     FileNames names = content.names();
-    boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
-    if (exists && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(file + " must be a regular file, or a link to one");
-    }
-    Path target = exists ? file.toRealPath() : file.toAbsolutePath();
-    Path temporaryFile = Files.createTempFile(target.resolveSibling("."), ".export-", ".tmp");
-    try {
-      try (CsvWriter writer = CsvWriter.builder().build(temporaryFile)) {
-        boolean hasOtherLimits = books.stream().anyMatch(Book::hasOtherLimits);
-        boolean hasState =
-            hasOtherLimits
-                || books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
-        boolean hasInvalidMarks = books.stream().anyMatch(Book::hasInvalidMarks);
-        writer.writeRecord(
-            Stream.of(
-                    Column.REQUIRED,
-                    List.of(Column.LIMIT),
-                    hasState ? Column.STATE : List.<Column>of(),
-                    hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
-                    hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
-                    names.hasInstruments() ? TERMS : List.<Column>of(),
-                    List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
-                .flatMap(List::stream)
-                .map(Column::getTitle)
-                .toList());
-        List<String> totals =
-            List.of(
-                formatQuantity(content.totals().quantity()),
-                Long.toString(PositionFile.countExportedRows(books)));
-        books.stream()
-            .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
-            .forEachOrdered(book ->
-                writeBook(writer, names, book, hasState, hasOtherLimits, hasInvalidMarks, totals));
-      }
-      try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-        channel.force(true);
-      }
-      Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
+    boolean hasOtherLimits = books.stream().anyMatch(Book::hasOtherLimits);
+    boolean hasState =
+        hasOtherLimits || books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
+    boolean hasInvalidMarks = books.stream().anyMatch(Book::hasInvalidMarks);
+    writer.writeRecord(
+        Stream.of(
+                Column.REQUIRED,
+                List.of(Column.LIMIT),
+                hasState ? Column.STATE : List.<Column>of(),
+                hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
+                hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
+                names.hasInstruments() ? TERMS : List.<Column>of(),
+                hasOtherLimits ? List.of(Column.LIMITS_CHECKSUM) : List.<Column>of(),
+                List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
+            .flatMap(List::stream)
+            .map(Column::getTitle)
+            .toList());
+    List<String> totals =
+        new ArrayList<>(hasOtherLimits ? List.of(Long.toString(limitsChecksum)) : List.of());
+    totals.add(formatQuantity(content.totals().quantity()));
+    totals.add(Long.toString(PositionFile.countExportedRows(books)));
+    books.stream()
+        .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
+        .forEachOrdered(book ->
+            writeBook(writer, names, book, hasState, hasOtherLimits, hasInvalidMarks, totals));
   }
 
   private static void writeBook(

@@ -109,6 +109,10 @@ final class RowCurrencies {
     }
   }
 
+  boolean hasOptionRate(String currency) {
+    return optionRates.containsKey(currency);
+  }
+
   private String getBase() {
     return declaredBase.isEmpty() ? known.baseCurrency() : declaredBase;
   }

@@ -2,6 +2,8 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
 import io.stategrid.Table;
+import io.stategrid.cli.csv.ExportFiles;
+import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.Halt;
 import io.stategrid.risk.Instrument;
@@ -12,19 +14,20 @@ import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskScope;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -59,6 +62,9 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
       Stream.concat(OrderChecker.TABLES.stream(), RiskControls.SCANNED_TABLES.stream())
           .distinct()
           .toList();
+
+  /** Ends the key of a book's desk in {@link #listValues}. */
+  static final String DESK_KEY_SUFFIX = ": desk";
 
   private static final int MAX_CHANGE_LENGTH = 500;
 
@@ -117,11 +123,70 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
     return new ControlFile(0, books, parents);
   }
 
+  /** Returns a digest of all values but the halts' times, with at most 10 digits. */
+  long computeDigest() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(listValues().toString().getBytes(StandardCharsets.UTF_8));
+    return checksum.getValue();
+  }
+
+  /** Returns each limit, halt and parent of a book, by a key such as {@code desk=A: net_limit}. */
+  SortedMap<String, String> listValues() {
+    SortedMap<String, String> values = new TreeMap<>();
+    for (BookEntry book : books) {
+      String scope = "book=" + book.name();
+      putAmount(values, scope + ": gross_limit", book.grossLimit());
+      putAmount(values, scope + ": max_order", book.maxOrderAmount());
+      if (book.collarBasisPoints() != LimitChange.NO_LIMIT) {
+        values.put(scope + ": collar", BigDecimal.valueOf(book.collarBasisPoints(), 2) + "%");
+      }
+      for (PositionLimit limit : book.positionLimits()) {
+        values.put(
+            scope + " instrument=" + limit.instrument().name() + ": max_position",
+            limit.instrument().decodeQuantity(limit.maxQuantity()).toPlainString());
+      }
+      putHalts(values, scope, book.halts());
+    }
+    for (ParentEntry parent : parents) {
+      String scope = parent.desk().isEmpty() ? "firm" : "desk=" + parent.desk();
+      putAmount(values, scope + ": net_limit", parent.netLimit());
+      putAmount(values, scope + ": gross_limit", parent.grossLimit());
+      putHalts(values, scope, parent.halts());
+      for (String book : parent.books()) {
+        values.put("book=" + book + ": listed", "true");
+        if (!parent.desk().isEmpty()) {
+          values.put("book=" + book + DESK_KEY_SUFFIX, parent.desk());
+        }
+      }
+    }
+    return values;
+  }
+
+  private static void putAmount(Map<String, String> values, String key, long amount) {
+    if (amount != LimitChange.NO_LIMIT) {
+      values.put(key, PositionWriter.formatAmount(amount));
+    }
+  }
+
+  private static void putHalts(Map<String, String> values, String scope, List<Halt> halts) {
+    for (Halt halt : halts) {
+      values.put(scope + ": halt " + halt.reason(), halt.reduceOnly() ? "reduce-only" : "full");
+    }
+  }
+
   /** Returns null if the position file has none beside it. */
   static @Nullable ControlFile findFile(Path positionFile) {
-    Path path = getPath(positionFile);
+    return readJson(getPath(positionFile), ControlFile.class);
+  }
+
+  static void writeJson(Path path, Object content) throws IOException {
+    ExportFiles.writeFile(path, MAPPER.writeValueAsBytes(content));
+  }
+
+  /** Returns null if {@code path} does not exist. */
+  static <T> @Nullable T readJson(Path path, Class<T> type) {
     try {
-      return Files.exists(path) ? MAPPER.readValue(path, ControlFile.class) : null;
+      return Files.exists(path) ? MAPPER.readValue(path, type) : null;
     } catch (JacksonException exception) {
       throw new IllegalArgumentException(
           path
@@ -133,64 +198,51 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
 
   /** Returns false if the position file is another export's, or was edited. */
   boolean matchesFile(Path positionFile) throws IOException {
-    return positionChecksum == computeChecksum(positionFile);
-  }
-
-  private static long computeChecksum(Path path) throws IOException {
-    try (CheckedInputStream input =
-        new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      return input.getChecksum().getValue();
-    }
+    return positionChecksum == ExportFiles.computeChecksum(positionFile);
   }
 
   void writeFile(Path positionFile) throws IOException {
-    Files.write(
+    writeJson(
         getPath(positionFile),
-        MAPPER.writeValueAsBytes(new ControlFile(computeChecksum(positionFile), books, parents)),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
+        new ControlFile(ExportFiles.computeChecksum(positionFile), books, parents));
   }
 
   /**
-   * Gives the halted {@code bookIds} their limits, halts and parents. A parent keeps the limits
-   * that it has in this cluster. Returns the books that need no {@link Halt#UNSPECIFIED_REASON}
-   * now.
+   * Sets each limit, halt and parent of this file, and removes none of the cluster's. Returns the
+   * books that need no {@link Halt#UNSPECIFIED_REASON}.
    */
-  List<Long> restoreControls(Grid grid, Set<Long> bookIds) {
+  List<Long> restoreControls(Grid grid) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
-    Set<String> names = bookIds.stream().map(registry::formatId).collect(Collectors.toSet());
     List<Long> restoredBooks = new ArrayList<>();
     for (BookEntry book : books) {
-      if (names.contains(book.name())) {
-        RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
-        restoreBook(controls, registry, scope, book);
-        if (book.halts().stream()
-            .noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
-          restoredBooks.add(scope.id());
-        }
+      RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
+      restoreBook(controls, registry, scope, book);
+      if (book.halts().stream().noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
+        restoredBooks.add(scope.id());
       }
     }
     for (ParentEntry parent : parents) {
-      List<Long> members =
-          parent.books().stream().filter(names::contains).map(registry::getBookId).toList();
-      if (parent.desk().isEmpty() || !members.isEmpty()) {
-        restoreParent(controls, getScope(registry, parent.desk()), parent, members);
-      }
+      List<Long> members = parent.books().stream().map(registry::getBookId).toList();
+      restoreParent(controls, getScope(registry, parent.desk()), parent, members);
     }
     return restoredBooks;
   }
 
+  /** Returns {@code limit}, or {@code storedLimit} if the file has none. */
+  private static long selectLimit(long limit, long storedLimit) {
+    return limit == LimitChange.NO_LIMIT ? storedLimit : limit;
+  }
+
   private static void restoreBook(
       RiskControls controls, Registry registry, RiskScope scope, BookEntry book) {
+    LimitUsage stored = controls.getUsage(scope);
     controls.changeLimits(
         scope,
         new LimitChange()
-            .setGrossLimit(book.grossLimit())
-            .setMaxOrderAmount(book.maxOrderAmount())
-            .setPriceCollar(book.collarBasisPoints()));
+            .setGrossLimit(selectLimit(book.grossLimit(), stored.grossLimit()))
+            .setMaxOrderAmount(selectLimit(book.maxOrderAmount(), stored.maxOrderAmount()))
+            .setPriceCollar(selectLimit(book.collarBasisPoints(), stored.collarBasisPoints())));
     for (List<PositionLimit> batch : divideList(book.positionLimits())) {
       LimitChange change = new LimitChange();
       for (PositionLimit limit : batch) {
@@ -210,12 +262,15 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
       RiskControls controls, RiskScope scope, ParentEntry parent, List<Long> members) {
     divideList(members)
         .forEach(batch -> controls.changeLimits(scope, new LimitChange().addBooks(batch)));
-    LimitUsage usage = controls.getUsage(scope);
-    boolean hasLimit = Math.min(usage.netLimit(), usage.grossLimit()) != LimitChange.NO_LIMIT;
-    if (!hasLimit && Math.min(parent.netLimit(), parent.grossLimit()) != LimitChange.NO_LIMIT) {
-      controls.changeLimits(
-          scope,
-          new LimitChange().setNetLimit(parent.netLimit()).setGrossLimit(parent.grossLimit()));
+    if (Math.min(parent.netLimit(), parent.grossLimit()) != LimitChange.NO_LIMIT) {
+      LimitChange change = new LimitChange();
+      if (parent.netLimit() != LimitChange.NO_LIMIT) {
+        change.setNetLimit(parent.netLimit());
+      }
+      if (parent.grossLimit() != LimitChange.NO_LIMIT) {
+        change.setGrossLimit(parent.grossLimit());
+      }
+      controls.changeLimits(scope, change);
     }
     restoreHalts(controls, scope, parent.halts());
   }

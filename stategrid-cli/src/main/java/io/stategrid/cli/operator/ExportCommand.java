@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.FileNames;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
@@ -16,11 +17,15 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +44,9 @@ public final class ExportCommand extends ClusterCommand {
       description = "Is created or replaced once the export is complete.")
   Path path;
 
+  private final Set<Long> unreconciledBooks = new TreeSet<>();
+  private final Set<Long> importedBooks = new TreeSet<>();
+
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     if (Files.isDirectory(path) || !Files.isWritable(path.toAbsolutePath().resolveSibling("."))) {
@@ -47,6 +55,7 @@ public final class ExportCommand extends ClusterCommand {
     List<Book> books = new ArrayList<>();
     PositionFile file;
     ControlFile controls;
+    Instant startTime;
     try (ClusterConnection connection = openConnection();
         var _ = startStep("Reading the books")) {
       Grid grid =
@@ -56,6 +65,7 @@ public final class ExportCommand extends ClusterCommand {
                   .flatMap(List::stream)
                   .distinct()
                   .toArray(Table<?>[]::new));
+      startTime = Instant.now().minus(connection.getMaxReadSkew());
       Map<Integer, Optional<MarkClock>> clocks = new HashMap<>();
       StoredBooks.scanBooks(
           grid,
@@ -78,6 +88,17 @@ public final class ExportCommand extends ClusterCommand {
       List<Long> controlledBooks =
           books.stream().filter(Book::hasOtherLimits).map(Book::getId).toList();
       controls = controlledBooks.isEmpty() ? null : ControlFile.readCluster(grid, controlledBooks);
+      printBooks(
+          output,
+          new Registry(grid),
+          unreconciledBooks,
+          "are unreconciled, so they may lack executions. Another cluster halts them");
+      printBooks(
+          output,
+          new Registry(grid),
+          importedBooks,
+          "may have half of an import, so they are exported as halted. Complete that import, and"
+              + " export again");
       if (clocks.containsValue(Optional.empty())) {
         output.println(
             "A partition ran no update, so marks of unknown age are exported as invalid.");
@@ -86,9 +107,11 @@ public final class ExportCommand extends ClusterCommand {
     try (var _ = startStep("Writing " + path)) {
       // After a crash, the new positions must not have an earlier export's limits beside them.
       Files.deleteIfExists(ControlFile.getPath(path));
-      PositionWriter.writeFile(path, file);
+      PositionWriter.writeFile(path, file, controls == null ? 0 : controls.computeDigest());
+      MarkTimeFile.writeFile(path, file);
     }
     output.println("Exported " + file.describeTotals());
+    output.printf("The export began at %s.%n", startTime.truncatedTo(ChronoUnit.MILLIS));
     long incompleteCount =
         books.stream()
             .map(Book::getState)
@@ -109,27 +132,50 @@ public final class ExportCommand extends ClusterCommand {
     return 0;
   }
 
-  private static Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
+  private static void printBooks(
+      PrintWriter output, Registry registry, Set<Long> books, String description) {
+    if (!books.isEmpty()) {
+      output.printf("The books %s %s.%n", FileComparison.formatNames(registry, books), description);
+    }
+  }
+
+  private BookState readState(Grid grid, StoredBook stored, boolean runsUpdates) {
+    BookState state = stored.getState();
+    if (stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit)) {
+      state = state.withPastOrders();
+    }
+    if (StoredBooks.isBeingImported(grid, stored)) {
+      importedBooks.add(stored.id);
+      return state.withHalt();
+    }
+    if (runsUpdates && StoredBooks.isUnreconciled(grid, stored)) {
+      unreconciledBooks.add(stored.id);
+      return state.withMissingReports();
+    }
+    return state;
+  }
+
+  private Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
     }
     book.setOtherLimits(stored.hasOtherLimits);
-    boolean hasHadOrders =
-        stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit);
-    book.setState(hasHadOrders ? stored.getState().withPastOrders() : stored.getState());
-    stored.positionsByInstrument.forEachLong((instrument, position) ->
-        book.addPosition(
-            instrument,
-            position.quantity(),
-            position.markPrice(),
-            clock == null
-                || !clock.isMarkValid(
-                    position,
-                    Firm.hasTerms(instrument)
-                        ? grid.get(PositionTerms.TABLE, stored.id, instrument).getValueOrThrow()
-                        : null,
-                    stored.limit)));
+    book.setState(readState(grid, stored, clock != null));
+    stored.positionsByInstrument.forEachLong((instrument, position) -> {
+      PositionTerms terms =
+          clock != null && Firm.hasTerms(instrument)
+              ? grid.get(PositionTerms.TABLE, stored.id, instrument).getValueOrThrow()
+              : null;
+      boolean isValid = clock != null && clock.isMarkValid(position, terms, stored.limit);
+      book.addPosition(instrument, position.quantity(), position.markPrice(), !isValid);
+      if (clock != null
+          && isValid
+          && (book.getExportedMarkTimeMs() == 0
+              || clock.getMarkTimeMs(position) < book.getExportedMarkTimeMs())) {
+        book.setExportedMarkTimeMs(clock.getMarkTimeMs(position));
+      }
+    });
     return book;
   }
 }

@@ -54,6 +54,7 @@ final class FileComparison {
 
   private static final int MAX_LISTED_COUNT = 50;
 
+  private final Grid grid;
   private final Registry registry;
   private final FileNames names;
   private final Options options;
@@ -71,6 +72,7 @@ final class FileComparison {
   private final Set<Long> booksWithOrders = new TreeSet<>();
   private final Set<String> expiredCurrencies = new TreeSet<>();
   private final Set<Long> booksWithExpiredRates = new TreeSet<>();
+  private final List<Long> controlledBooks = new ArrayList<>();
   private long openOrderCount;
   private long missingPositionCount;
   private long differenceCount;
@@ -78,15 +80,16 @@ final class FileComparison {
   private long unlistedPositionCount;
   private long missingLimitCount;
 
-  private FileComparison(Registry registry, FileNames names, Options options) {
+  private FileComparison(Grid grid, FileNames names, Options options) {
+    this.grid = grid;
     this.names = names;
-    this.registry = registry;
+    registry = new Registry(grid);
     this.options = options;
   }
 
   /** Compares {@code file} with a member that copies {@link StoredBooks#TABLES}. */
   static FileComparison compareFile(Grid grid, PositionFile file, Options options) {
-    FileComparison comparison = new FileComparison(new Registry(grid), file.names(), options);
+    FileComparison comparison = new FileComparison(grid, file.names(), options);
     List.copyOf(file.names().getRatesByCurrency().values())
         .forEach(rate -> comparison.compareRate(file, rate));
     Map<Long, Book> remainingBooks = new HashMap<>();
@@ -208,6 +211,11 @@ final class FileComparison {
     return booksLosingLimits;
   }
 
+  /** Returns the books that have a parent, other limits or halts in the file and in the cluster. */
+  List<Long> getControlledBooks() {
+    return controlledBooks;
+  }
+
   void printResult(PrintWriter output) {
     if (differenceCount > 0) {
       output.printf("%d values in the cluster differ from the file:%n", differenceCount);
@@ -265,13 +273,21 @@ final class FileComparison {
     FxRate stored = registry.findFxRate(rate.currency());
     boolean isSame = stored == null || stored.rate() == rate.rate();
     boolean isExpired = !hasValidMark(file, rate.currency());
+    Long exportedTimeMs = names.getExportedRateTimesMs().get(rate.currency());
     if (stored != null
         && (rate.timeMs() != 0
+            || (isSame && exportedTimeMs != null && exportedTimeMs <= stored.timeMs())
             || isExpired
             || (!isSame && options.isResumed() && !options.overwrites()))) {
       file.names().putRate(stored);
     } else {
-      newRates.add(isExpired ? rate.createExpiredCopy() : rate);
+      boolean isBackdated = exportedTimeMs != null && exportedTimeMs > 0;
+      newRates.add(
+          isExpired
+              ? rate.createExpiredCopy()
+              : isBackdated
+                  ? rate.createBackdatedCopy(Objects.requireNonNull(exportedTimeMs))
+                  : rate);
       if (stored != null) {
         compareValue(
             "currency=" + rate.currency(), "fx_rate", rate.decodeRate(), stored.decodeRate());
@@ -314,7 +330,12 @@ final class FileComparison {
     }
     BookState state = book.getState();
     if (state != null) {
-      if (book.hasOtherLimits() && !stored.hasOtherLimits) {
+      if (book.hasOtherLimits() && stored.hasOtherLimits) {
+        controlledBooks.add(book.getId());
+      }
+      boolean mayAwaitLimits =
+          options.isResumed() && storedLimit != null && storedLimit.halted() && !state.halted();
+      if (book.hasOtherLimits() && (!stored.hasOtherLimits || mayAwaitLimits)) {
         booksLosingLimits.add(book.getId());
       }
       if (!book.hasStateValues()) {
@@ -373,13 +394,20 @@ final class FileComparison {
     BookState storedState = stored.getState();
     // Only equal checksums show that this cluster has them. It may be a standby or a restored copy.
     if (state.hasOpenOrders()
+        && !storedState.hasOpenOrders()
+        && StoredBooks.isUnreconciled(grid, stored)) {
+      storedState = storedState.withMissingReports();
+    }
+    if (state.hasOpenOrders()
         && (state.ordersChecksum() == 0
             || state.ordersChecksum() != storedState.ordersChecksum())) {
       booksLosingOrders.add(stored.id);
     }
     if (state.hasExecutions()
         && (state.executionsChecksum() == 0
-            || state.executionsChecksum() != storedState.executionsChecksum())) {
+            || (state.executionsChecksum() != storedState.executionsChecksum()
+                && state.executionsChecksum()
+                    != stored.getStateWithoutUpgradeTime().executionsChecksum()))) {
       booksLosingExecutions.add(stored.id);
     }
     if (storedLimit != null) {

@@ -150,7 +150,8 @@ public final class ImportCommand extends ClusterCommand {
     try (var _ = startStep("Reading " + path)) {
       source = new ImportSource(path, format, file -> checkFile(file, output));
     }
-    fileTime = Files.getLastModifiedTime(path).toInstant().plus(FILE_TIME_PRECISION);
+    fileTime = Files.getLastModifiedTime(path).toInstant();
+    MarkTimeFile markTimes = MarkTimeFile.readFile(path);
     controlFile = ControlFile.findFile(path);
     if (controlFile != null && !controlFile.matchesFile(path)) {
       output.printf(
@@ -177,8 +178,13 @@ public final class ImportCommand extends ClusterCommand {
         grid =
             joinCluster(
                 connection,
-                Stream.concat(Stream.of(StoredBooks.TABLES), Stream.of(ImportState.TABLE)));
+                Stream.of(
+                        List.of(StoredBooks.TABLES),
+                        List.<Table<?>>of(ImportState.TABLE),
+                        controlFile == null ? List.<Table<?>>of() : ControlFile.TABLES)
+                    .flatMap(List::stream));
         file = source.resolveNames(grid);
+        markTimes.applyTimes(file);
       }
       return importFile(connection, grid, file, importName, output);
     }
@@ -201,7 +207,9 @@ public final class ImportCommand extends ClusterCommand {
   private AssumedCutoff assumeCutoff(long firstStartTimeMs) {
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(fileTime.toEpochMilli(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
+        Math.clamp(
+            fileTime.plus(FILE_TIME_PRECISION).toEpochMilli(), earliestTimeMs, firstStartTimeMs),
+        firstStartTimeMs);
   }
 
   private FileComparison compareFile(Grid grid, PositionFile file, FileComparison.Options options) {
@@ -285,6 +293,13 @@ public final class ImportCommand extends ClusterCommand {
     if (overwrites && !isPartial && !checkOmittedBooks(comparison, importName, output)) {
       return EXIT_NEGATIVE;
     }
+    ControlComparison controls =
+        controlFile == null || wasComplete
+            ? ControlComparison.NONE
+            : ControlComparison.compareFile(grid, controlFile, comparison.getControlledBooks());
+    if (!checkControls(controls, overwrites, importName, output)) {
+      return EXIT_NEGATIVE;
+    }
     PositionFile listedFile = file;
     if (overwrites && omittedBooks == OmittedBooks.FLATTEN) {
       file = file.withBooks(comparison.getUnlistedBooks());
@@ -347,6 +362,13 @@ public final class ImportCommand extends ClusterCommand {
                     + " under it."
                 : "These positions have completed this name with other limits. To set only the"
                     + " changed limits, repeat the import with --overwrite.");
+      } else if (comparison.hasCorrectableValues() && !overwrites && !file.hasPositionColumns()) {
+        output.println(
+            wasComplete
+                ? "A file of limits has completed this name before, so later changes of limits are"
+                    + " kept. To set this file's limits again, pass another --name and"
+                    + " --overwrite."
+                : "If the file is right, repeat the import with --overwrite.");
       } else if (comparison.hasCorrectableValues() && !overwrites) {
         output.println(
             (wasComplete
@@ -376,7 +398,12 @@ public final class ImportCommand extends ClusterCommand {
             : List.of();
     boolean isLoaded =
         new PositionLoader(grid, file, comparison, run, output)
-            .loadBooks(overwrites, claim.elapsedSeconds(), cutoffMs, assumedCutoff);
+            .loadBooks(
+                overwrites,
+                claim.elapsedSeconds(),
+                cutoffMs,
+                assumedCutoff,
+                Math.min(fileTime.toEpochMilli(), claim.startTimeMs()));
     if (cutoffMs != 0) {
       // Every quantity is replaced, even if another value has changed meanwhile.
       endReplacement(grid, run, positionBooks, output);
@@ -398,7 +425,7 @@ public final class ImportCommand extends ClusterCommand {
     if (wasComplete && hasExplicitCutoff()) {
       output.println("These positions have completed this name before, and keep their cutoff.");
     }
-    if (!comparison.getBooksLosingLimits().isEmpty()) {
+    if (!comparison.getBooksLosingLimits().isEmpty() || !controls.isEqual()) {
       grid = joinCluster(connection, ControlFile.TABLES.stream());
       restoreControls(grid, comparison, !wasComplete, output);
     }
@@ -439,14 +466,40 @@ public final class ImportCommand extends ClusterCommand {
     }
   }
 
+  /** Lists the limits that differ from the export's, and returns whether the import may proceed. */
+  private boolean checkControls(
+      ControlComparison controls, boolean overwrites, String importName, PrintWriter output) {
+    if (controls.differences().isEmpty()) {
+      return true;
+    }
+    output.printf(
+        "%d values in the cluster differ from %s: %s%n",
+        controls.differences().size(),
+        ControlFile.getPath(path),
+        FileComparison.formatIds(controls.differences()));
+    if (overwrites && !controls.hasOtherDesk()) {
+      return true;
+    }
+    output.printf(
+        "The import \"%s\" has FAILED, and has loaded nothing. If that file is right, %s. If the"
+            + " cluster is right, remove that file.%n",
+        importName,
+        controls.hasOtherDesk()
+            ? "move the books with 'stategrid set-limit'"
+            : "repeat the import with --overwrite");
+    return false;
+  }
+
   /** The books stay halted until they have all their limits. */
   private void restoreControls(
       Grid grid, FileComparison comparison, boolean mayRestore, PrintWriter output) {
     Set<Long> haltedBooks = new TreeSet<>(comparison.getBooksLosingLimits());
     if (controlFile != null && mayRestore) {
       RiskControls controls = new RiskControls(grid);
-      for (long book : controlFile.restoreControls(grid, haltedBooks)) {
-        if (comparison.isHaltedOnlyForLimits(book) && !booksHaltedByCutoff.contains(book)) {
+      for (long book : controlFile.restoreControls(grid)) {
+        if (haltedBooks.contains(book)
+            && comparison.isHaltedOnlyForLimits(book)
+            && !booksHaltedByCutoff.contains(book)) {
           controls.resumeScope(RiskScope.ofBook(book), Halt.UNSPECIFIED_REASON);
           haltedBooks.remove(book);
         }

@@ -8,6 +8,7 @@ import io.stategrid.cli.csv.PositionFormat;
 import io.stategrid.cli.csv.PositionReader;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.NameKind;
+import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Registry;
 import java.nio.file.Path;
@@ -85,14 +86,21 @@ final class ImportSource {
       grid.scanTable(
           Position.TABLE,
           (book, row) -> {
-            if (row.getLong(Position.QUANTITY) != 0
-                && namesByNumber.containsKey(row.getLongKey())) {
-              throw new IllegalArgumentException(
-                  "instrument=%s cannot become a name, because book=%s holds it as an id. Nothing was loaded"
-                      .formatted(
-                          namesByNumber.get(row.getLongKey()), new Registry(grid).formatId(book)));
+            if (row.getLong(Position.QUANTITY) != 0) {
+              checkUnusedId(grid, book, namesByNumber.get(row.getLongKey()));
             }
           });
+      grid.scanTable(
+          OpenOrder.TABLE,
+          (book, row) -> checkUnusedId(grid, book, namesByNumber.get(row.get().instrument())));
+    }
+  }
+
+  private static void checkUnusedId(Grid grid, long book, @Nullable String newName) {
+    if (newName != null) {
+      throw new IllegalArgumentException(
+          "instrument=%s cannot become a name, because book=%s holds it as an id, in a position or an open order. Nothing was loaded"
+              .formatted(newName, new Registry(grid).formatId(book)));
     }
   }
 }

@@ -11,6 +11,7 @@ import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
+import io.stategrid.risk.MarkTimes;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.PositionTerms;
 import io.stategrid.risk.Registry;
@@ -60,10 +61,15 @@ final class PositionLoader {
    * @param elapsedSeconds the time since an interrupted run of this import began, or 0
    * @param cutoffMs the cutoff as of which quantities are replaced, or 0 to replace none
    * @param assumedCutoff that of the positions which are created if {@code cutoffMs} is 0
+   * @param fileTimeMs see {@link MarkTimes#fileTimeMs}
    * @throws GridException if a load fails, or either a load or a fill may have created a position
    */
   boolean loadBooks(
-      boolean overwrites, int elapsedSeconds, long cutoffMs, AssumedCutoff assumedCutoff) {
+      boolean overwrites,
+      int elapsedSeconds,
+      long cutoffMs,
+      AssumedCutoff assumedCutoff,
+      long fileTimeMs) {
     for (long book : comparison.getBooksToHalt()) {
       submitLoad(book, BookLoad.haltBook(), limits);
     }
@@ -90,7 +96,8 @@ final class PositionLoader {
           submitLoad(
               book.getId(),
               BookLoad.loadPositions(arguments, overwrites, cutoffMs, book.isMarkInvalid(index))
-                  .withAssumedCutoff(assumedCutoff),
+                  .withAssumedCutoff(assumedCutoff)
+                  .withMarkTimes(new MarkTimes(fileTimeMs, book.getExportedMarkTimeMs())),
               positions);
         }
       }

@@ -4,15 +4,21 @@ import io.stategrid.Grid;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.BookState;
+import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
+import io.stategrid.risk.BookLoad;
+import io.stategrid.risk.BookSuspension;
 import io.stategrid.risk.FxRate;
 import io.stategrid.risk.NameEntry;
 import io.stategrid.risk.OpenOrder;
+import io.stategrid.risk.OrderHistory;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.ReservationHistory;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskResult;
+import io.stategrid.risk.RiskStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +52,7 @@ final class StoredBooks {
     private long orderDigest;
     private long fillDigest;
     private long updateIdDigest;
+    private long upgradeTimeMs;
 
     StoredBook(long id) {
       this.id = id;
@@ -59,7 +66,21 @@ final class StoredBooks {
     }
 
     BookState getState() {
+      return BookState.fromRows(
+          limit, exposure, orderDigest, fillDigest + upgradeTimeMs, updateIdDigest);
+    }
+
+    /** Returns the state as release 0.4 exported it. */
+    BookState getStateWithoutUpgradeTime() {
       return BookState.fromRows(limit, exposure, orderDigest, fillDigest, updateIdDigest);
+    }
+
+    /** Releases 0.1 and 0.2 stored no checksum of their fills. */
+    private boolean hasOnlyFillsWithoutChecksum() {
+      return exposure != null
+          && !exposure.untraded()
+          && positionsByInstrument.values().stream()
+              .allMatch(position -> position.fillChecksum() == 0);
     }
 
     private void addPosition(long instrument, Position position) {
@@ -112,7 +133,40 @@ final class StoredBooks {
           ReservationHistory.readIdDigests(
               grid, books.keySet().stream().filter(needsUpdateIds).toList());
       books.values().forEach(book -> book.updateIdDigest = digestsByBook.getOrDefault(book.id, 0L));
+      for (StoredBook book : books.values()) {
+        if (digestsByBook.containsKey(book.id) && book.hasOnlyFillsWithoutChecksum()) {
+          book.upgradeTimeMs = OrderHistory.readUpgradeTimeMs(grid, book.id);
+        }
+      }
       books.values().forEach(consumer);
     }
+  }
+
+  /**
+   * Neither the end of a lease nor an accepted loss writes a row, so it asks the book's primary.
+   */
+  static boolean isUnreconciled(Grid grid, StoredBook book) {
+    // An upgraded book awaits only a confirmation, unless it also has a source.
+    if (book.limit == null
+        || (book.limit.stage() != BookLimit.Stage.CURRENT && !book.limit.hasSources())) {
+      return false;
+    }
+    RiskResult result = grid.update(RiskModel.CHECK_BOOK, book.id, new AmountArguments(0)).value();
+    return result == null || result.status() == RiskStatus.UNRECONCILED;
+  }
+
+  /** Returns whether an import has suspended the book, which may then have half of a file. */
+  static boolean isBeingImported(Grid grid, StoredBook book) {
+    if (book.limit == null || book.limit.unreconciledOrderCount() == 0) {
+      return false;
+    }
+    BookSuspension suspension = grid.get(BookSuspension.TABLE, book.id, BookSuspension.KEY).value();
+    // A suspension that has ended since the scan may have been an import's.
+    return suspension == null
+        ? grid.get(BookLimit.TABLE, book.id, BookLimit.KEY)
+                .getValueOrThrow()
+                .unreconciledOrderCount()
+            < book.limit.unreconciledOrderCount()
+        : suspension.listSessions().stream().anyMatch(BookLoad::isImportSource);
   }
 }

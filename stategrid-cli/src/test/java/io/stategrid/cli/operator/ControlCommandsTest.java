@@ -112,6 +112,40 @@ class ControlCommandsTest {
   }
 
   @Test
+  void limitsFileOfExportBeforeHaltOfDeskResumesNoBook(@TempDir Path directory) throws IOException {
+    Path export = directory.resolve("export.csv");
+    Path limitsPath = directory.resolve("export.csv.limits.json");
+    cluster.runCommand("export", export).assertMatches(0);
+    byte[] olderLimits = Files.readAllBytes(limitsPath);
+    runCommand("halt --desk Equities --reason news").assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    Files.write(limitsPath, olderLimits);
+    try (OperatedCluster other = new OperatedCluster(directory)) {
+      other.runCommand("import", export).assertMatches(0, "These books are halted", "Ignoring");
+    }
+  }
+
+  @Test
+  void importOfExportComparesAndOverwritesLimitsOfDesk(@TempDir Path directory) throws IOException {
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    try (OperatedCluster standby = new OperatedCluster(directory)) {
+      standby.runCommand("import", export, "--name=monday").assertMatches(0);
+      runCommand("set-limit --desk Equities --net 7 --gross 9").assertMatches(0);
+      runCommand("halt --desk Equities --reason news").assertMatches(0);
+      cluster.runCommand("export", export).assertMatches(0);
+
+      standby
+          .runCommand("import", export)
+          .assertMatches(1, "desk=Equities: net_limit is 7.0000 in the file", "--overwrite");
+      standby.runCommand("import", export, "--overwrite", "--as-of=now").assertMatches(0);
+      standby
+          .runCommand("limits", "--desk=Equities")
+          .assertMatches(0, "net_limit=7 gross_limit=9", "news");
+    }
+  }
+
+  @Test
   void setsLimitsAndListsAndClosesOrders() {
     runCommand(
             "set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position"

@@ -19,7 +19,9 @@ import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -128,8 +130,9 @@ class ImportExportTest {
       assertEquals(ReadStatus.ABSENT, grid.get(Position.TABLE, 2, 7).status());
 
       // A feed that starts before the import creates the position, without a quantity.
-      grid.update(RiskModel.MARK, 1, new MarkArguments(6, 4_0000, 1));
       writeFile("1,6,-2,3,900", "1,7,10,2.5,");
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(5)));
+      grid.update(RiskModel.MARK, 1, new MarkArguments(6, 4_0000, 1));
       cluster
           .runCommand("import", file, "--partial")
           .assertMatches(0, "1 positions keep the price of a tick");

@@ -621,7 +621,7 @@ final class RepeatedImportTest {
 
     GridException error =
         assertThrows(
-            GridException.class, () -> loader.loadBooks(false, 0, 0, new AssumedCutoff(1, 1)));
+            GridException.class, () -> loader.loadBooks(false, 0, 0, new AssumedCutoff(1, 1), 0));
 
     assertTrue(error.getMessage().contains("repeating it is safe"), error::getMessage);
     cluster.runCommand("import", path, "--name=D").assertMatches(0, "is complete");

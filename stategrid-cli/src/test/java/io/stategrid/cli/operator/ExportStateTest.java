@@ -1,0 +1,182 @@
+package io.stategrid.cli.operator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Grid;
+import io.stategrid.GridException;
+import io.stategrid.Table;
+import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.BookExposure;
+import io.stategrid.risk.FillArguments;
+import io.stategrid.risk.FxRate;
+import io.stategrid.risk.MarkArguments;
+import io.stategrid.risk.MarkClock;
+import io.stategrid.risk.Position;
+import io.stategrid.risk.Reconciler;
+import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.Statement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an import makes of the age of marks, and of books whose export may be wrong. */
+@Timeout(120)
+final class ExportStateTest {
+  private static final String HEADER = "book,instrument,quantity,mark_price,limit,currency\n";
+  private static final int MARK_AGE_SECONDS = 3600;
+
+  @TempDir Path directory;
+  @AutoClose private OperatedCluster cluster;
+  @AutoClose private OperatedCluster other;
+  private Grid grid;
+  private Path export;
+
+  @BeforeEach
+  void startClusters() throws IOException {
+    cluster = new OperatedCluster(directory, 2);
+    other = new OperatedCluster(Files.createDirectory(directory.resolve("other")), 2);
+    grid = cluster.members.getMember(0);
+    export = directory.resolve("export.csv");
+    cluster
+        .runCommand(
+            "import",
+            writeFile("1,7,100,10,10000,USD\n1,SAP,1,10,,EUR"),
+            "--base-currency=USD",
+            "--fx-rate=EUR=1.1")
+        .assertMatches(0);
+  }
+
+  @Test
+  void importOfExportKeepsAgeOfMarkAndRate() throws IOException {
+    Position position = readPosition(cluster);
+    int writeSeconds = position.markWriteSeconds() - MARK_AGE_SECONDS;
+    grid.put(
+            Position.TABLE,
+            1,
+            7,
+            new Position(
+                100, 10_0000, 0, position.checksum(), 0, new byte[0], writeSeconds, true, false))
+        .getValueOrThrow();
+    FxRate rate = new Registry(grid).findFxRate("EUR");
+    cluster.runCommand("export", export).assertMatches(0);
+
+    cluster.runCommand("import", export, "--name=with times").assertMatches(0);
+    other.runCommand("import", export).assertMatches(0);
+    Files.delete(MarkTimeFile.getPath(export));
+    cluster.runCommand("import", export, "--name=without times").assertMatches(0);
+
+    assertEquals(writeSeconds, readPosition(cluster).markWriteSeconds());
+    Grid otherGrid = other.members.getMember(0);
+    MarkClock clock = MarkClock.readClock(otherGrid, 1);
+    assertTrue(
+        clock.wallTimeMs() - clock.getMarkTimeMs(readPosition(other)) >= MARK_AGE_SECONDS * 1000L);
+    assertTrue(clock.isMarkValid(readPosition(other), null, null));
+    assertEquals(rate, new Registry(grid).findFxRate("EUR"));
+    assertEquals(rate, new Registry(otherGrid).findFxRate("EUR"));
+  }
+
+  @Test
+  void tickThatPrecedesFileDoesNotReplaceItsMark() throws IOException {
+    grid.update(RiskModel.MARK, 1, new MarkArguments(8, 1_0000, 1)).getValueOrThrow();
+    cluster.runCommand("import", writeFile("1,8,5,50,,"), "--partial").assertMatches(0);
+    cluster.runCommand("get", 1, 8).assertMatches(0, "quantity=5 mark_price=50.0000");
+  }
+
+  @Test
+  void exportOfHalfReplacedBookCannotEndItsImport() throws IOException {
+    cluster
+        .runCommandWithAction(
+            "Overwritten:",
+            () -> {
+              throw new GridException("interrupted");
+            },
+            "import",
+            writeFile("1,7,900,10,,"),
+            "--overwrite",
+            "--as-of=now")
+        .assertMatches(2);
+    cluster.runCommand("export", export).assertMatches(0, "[1] may have half of an import");
+    cluster
+        .runCommand("import", export, "--overwrite", "--as-of=now")
+        .assertMatches(1, "halted is true in the file");
+  }
+
+  @Test
+  void otherClusterHaltsBookWhoseLeaseHadExpired() {
+    record Lease(long expiryMs, long lossEpoch, long createTimeMs) {}
+    Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");
+    venue.applyStatement(
+        1,
+        venue.beginStatement(1),
+        new Statement(System.currentTimeMillis(), List.of(), List.of()));
+    grid.put(Table.ofReplicasOnly("risk.source_leases", Lease.class), 1, 0, new Lease(1, 0, 1))
+        .getValueOrThrow();
+
+    cluster
+        .runCommand("export", export)
+        .assertMatches(0, "[1] are unreconciled", "The export began at");
+    cluster.runCommand("import", export).assertMatches(0);
+    other.runCommand("import", export).assertMatches(1, "--drop-orders-and-executions");
+    other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    other.runCommand("reconcile").assertMatches(1, "book=1: it is halted");
+  }
+
+  @Test
+  void upgradedCopyThatLacksRoundTripRefusesExport() {
+    storeFillsOfEarlierRelease(cluster, 3);
+    storeFillsOfEarlierRelease(other, 1);
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    other.runCommand("import", export).assertMatches(1, "booked twice: [2]");
+  }
+
+  @Test
+  void repeatedFileOfLimitsNamesItsRemedy() throws IOException {
+    Path file = Files.writeString(directory.resolve("limits.csv"), "book,limit\n1,70\n");
+    cluster.runCommand("import", file, "--overwrite").assertMatches(0);
+    cluster.runCommand("set-limit", "--book=1", "--net=5").assertMatches(0);
+    cluster
+        .runCommand("import", file, "--overwrite")
+        .assertMatches(1, "To set this file's limits again");
+  }
+
+  /** Book 2 has the ids of {@code fillCount} fills that add up to 130, and no checksum of them. */
+  private static void storeFillsOfEarlierRelease(OperatedCluster target, int fillCount) {
+    Grid member = target.members.getMember(0);
+    member
+        .put(
+            BookExposure.TABLE,
+            2,
+            BookExposure.KEY,
+            new BookExposure(1300_0000, fillCount, 0, false))
+        .getValueOrThrow();
+    Position position = new Position(130, 10_0000, 1, 0, 0, new byte[0], 0, false, false);
+    member.put(Position.TABLE, 2, 7, position).getValueOrThrow();
+    for (int executionId = 1; executionId <= fillCount; executionId++) {
+      member
+          .update(OperatedCluster.MODEL.getFillProcessor(), 2, new FillArguments(7, 0, executionId))
+          .getValueOrThrow();
+    }
+    member.put(Position.TABLE, 2, 7, position).getValueOrThrow();
+  }
+
+  private static Position readPosition(OperatedCluster target) {
+    Grid member = target.members.getMember(0);
+    // The update orders the read after the import.
+    member.update(RiskModel.CREATE_BOOK, 1, new AmountArguments(0)).getValueOrThrow();
+    return member.get(Position.TABLE, 1, 7).getValueOrThrow();
+  }
+
+  private Path writeFile(String rows) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "positions", ".csv"), HEADER + rows + "\n");
+  }
+}

@@ -211,7 +211,7 @@ public final class PooledSession implements UpdateSession {
     } else if (agent.isRefusedForOverload(update)) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.OVERLOAD_ERROR);
       refusedUpdates.add(update);
-    } else if (!agent.trySubmit(update)) {
+    } else if (!agent.trySubmitWithinBacklogLimit(update)) {
       return false;
     }
     update.isOutstanding = true;

@@ -8,6 +8,7 @@ import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MaxQueueWait;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
@@ -45,6 +46,12 @@ public final class ReadForwarder {
 
   /** Limits the unanswered reads of a partition, so that all copies cannot flood a slow primary. */
   private static final int MAX_SENT_PER_PARTITION = 16;
+
+  /**
+   * The limit for a read that has used half of its timeout. Under overload the oldest reads would
+   * otherwise take the whole window, and expire in flight.
+   */
+  private static final int MAX_SENT_FOR_LATE_READ = MAX_SENT_PER_PARTITION / 4;
 
   /** A long duty cycle makes copies stale, and so causes more reads to come here. */
   private static final long TICK_NS_PER_ROW = 4_000;
@@ -451,7 +458,9 @@ public final class ReadForwarder {
     if (!read.areRowsCopied) {
       return false;
     }
-    if (read.sendCount == 0 && waitingReads[partitionId].sentCount >= MAX_SENT_PER_PARTITION) {
+    boolean isLate = context.getNowNs() - read.startNs > timeoutNs / 2;
+    int maxSentCount = isLate ? MAX_SENT_FOR_LATE_READ : MAX_SENT_PER_PARTITION;
+    if (read.sendCount == 0 && waitingReads[partitionId].sentCount >= maxSentCount) {
       return true;
     }
     long retryTimeoutNs = context.getRetryTimeoutNs();
@@ -523,6 +532,7 @@ public final class ReadForwarder {
     read.resendRunTimeNs =
         context.getRunTimeNs() + (context.getRetryTimeoutNs() << Math.min(++read.sendCount, 5));
     MessageWriter writer = context.getWriter().begin(MessageType.READ, partitionId);
+    MaxQueueWait.write(writer, read.startNs + timeoutNs - context.getNowNs());
     writer.putLong(read.readId).putLong(read.routingKey);
     for (Row<?> row : read.rows) {
       writer.setPosition(

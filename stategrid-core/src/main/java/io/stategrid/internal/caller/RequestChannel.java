@@ -5,10 +5,12 @@ import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.copy.LocalReader;
 import io.stategrid.internal.copy.PrimaryDirectory;
 import io.stategrid.internal.protocol.Counter;
+import io.stategrid.internal.protocol.MaxQueueWait;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.MessageWriter;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Only what is missing is repeated (I23). A timeout repeats the newest request. A primary that
  * is merely slow ignores it; one that has missed requests names them; and a result out of order
  * shows that others were lost, unless they follow within the reorder timeout.
+ *
+ * <p>An update that has waited too long to get its result in time is never sent. A backlog would
+ * otherwise send each one just before its deadline, and none would succeed.
  */
 final class RequestChannel {
   private static final int REQUEST_HEADER_LENGTH = 14;
@@ -25,6 +30,9 @@ final class RequestChannel {
 
   /** A primary serves no other caller until it has run a whole message. */
   private static final int MAX_REQUESTS_PER_MESSAGE = 128;
+
+  /** A first transmission needs this many latencies before its deadline, or half the timeout. */
+  private static final int MIN_REMAINING_LATENCIES = 4;
 
   private static final int MAX_BACKOFF_EXPONENT = 4;
   private static final int MAX_PREFETCHED_DELIVERIES = 32;
@@ -35,6 +43,8 @@ final class RequestChannel {
   private final LocalReader localReader;
   private final long updateTimeoutNs;
   private final TimeoutStreak timeoutStreak;
+  private final BacklogLimiter backlogLimiter;
+  private final RoundTripProbe roundTrip = new RoundTripProbe();
   private final OverloadState overload = new OverloadState();
   private final ResultReceipt receipt = new ResultReceipt();
   private final LongCall longCall = new LongCall();
@@ -84,6 +94,11 @@ final class RequestChannel {
     this.localReader = localReader;
     updateTimeoutNs = context.getConfig().getUpdateTimeout().toNanos();
     timeoutStreak = new TimeoutStreak(updateTimeoutNs);
+    backlogLimiter = new BacklogLimiter(updateTimeoutNs);
+  }
+
+  AtomicInteger getSessionPermits() {
+    return backlogLimiter.getPermits();
   }
 
   boolean isEmpty() {
@@ -116,8 +131,8 @@ final class RequestChannel {
   }
 
   /**
-   * Detects a lasting backlog, and refuses its low priorities. A partition without a reachable
-   * primary, whose {@code window} is null, keeps them.
+   * Detects a lasting backlog, refuses its low priorities, and limits the rest. A partition without
+   * a reachable primary, whose {@code window} is null, keeps its low priorities.
    */
   void checkOverload(@Nullable SendWindow window) {
     if (window != null || hasUnsentUpdates()) {
@@ -127,6 +142,8 @@ final class RequestChannel {
       refuseUnsentLowPriorityUpdates();
       recordWait(); // An empty channel is not visited again.
     }
+    backlogLimiter.recordBacklog(
+        (int) (nextSequence - unsentSequence), lowPriorityEndSequence > unsentSequence);
   }
 
   /** Stops refusing updates for the congestion of the previous primary. */
@@ -227,9 +244,10 @@ final class RequestChannel {
     if (runTimeNs >= gapRunTimeNs) {
       repeatRequestsOfLostResults(runTimeNs);
     }
-    long limit = Math.min(nextSequence, awaitedSequence + MAX_SENT_COUNT);
+    long limit = Math.min(failLateUpdates(), awaitedSequence + MAX_SENT_COUNT);
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
+    long firstUnsentSequence = unsentSequence;
     while (sendSequence < limit && remainingBytes > 0 && sendMessage(callerId, window, limit)) {
       if (sendSequence > unsentSequence) {
         unsentSequence = sendSequence;
@@ -237,7 +255,29 @@ final class RequestChannel {
       }
       remainingBytes -= context.getWriter().getPosition();
     }
+    if (unsentSequence > firstUnsentSequence) {
+      roundTrip.recordSend(unsentSequence - 1, context.getNowNs());
+    }
     return remainingBytes;
+  }
+
+  /**
+   * Ends the unsent updates that cannot get a result before their deadline. Only the oldest
+   * sequences can be skipped, so that waits until no sent request precedes them. Returns the
+   * sequence before which requests may be sent.
+   */
+  private long failLateUpdates() {
+    long minDeadlineNs =
+        context.getNowNs()
+            + Math.min(updateTimeoutNs / 2, MIN_REMAINING_LATENCIES * roundTrip.getLatencyNs());
+    while (hasUnsentUpdates() && getUpdate(unsentSequence).deadlineNs < minDeadlineNs) {
+      if (isAwaitingResults()) {
+        return unsentSequence;
+      }
+      timeoutStreak.recordTimeout(context.getNowNs());
+      failOldest("the update waited for too long to get a result within update_timeout");
+    }
+    return nextSequence;
   }
 
   /**
@@ -252,7 +292,7 @@ final class RequestChannel {
       receipt.recordSend(nowNs);
       long primaryMemberId = getReachablePrimaryId();
       if (primaryMemberId != 0 && callerId != 0) {
-        beginRequests(callerId, nextSequence).send(primaryMemberId);
+        beginRequests(callerId, nextSequence, updateTimeoutNs).send(primaryMemberId);
       }
     }
     return receipt.getDueTimeNs();
@@ -314,6 +354,7 @@ final class RequestChannel {
     update.bounds = bounds;
     update.releaseTimeNs = releaseTimeNs;
     timeoutStreak.recordResult();
+    backlogLimiter.recordResult(context.getNowNs());
     markResolved(update);
     return update;
   }
@@ -361,6 +402,7 @@ final class RequestChannel {
     while (hasUnresolvedUpdates()) {
       failOldest("the member has closed");
     }
+    backlogLimiter.recordBacklog(0, false);
     deliverReleasedUpdates(context.readClockNs());
     while (!isEmpty()) {
       PendingUpdate update = getUpdate(deliverSequence);
@@ -435,8 +477,12 @@ final class RequestChannel {
     while (sendSequence < limit && !getUpdate(sendSequence).isSendDue) {
       sendSequence++;
     }
+    if (sendSequence == limit) {
+      return false;
+    }
     long firstSequence = sendSequence;
-    MessageWriter writer = beginRequests(callerId, firstSequence);
+    long remainingNs = getUpdate(firstSequence).deadlineNs - context.getNowNs();
+    MessageWriter writer = beginRequests(callerId, firstSequence, remainingNs);
     for (long end = Math.min(limit, firstSequence + MAX_REQUESTS_PER_MESSAGE);
         sendSequence < end;
         sendSequence++) {
@@ -458,8 +504,9 @@ final class RequestChannel {
     return sendSequence > firstSequence;
   }
 
-  private MessageWriter beginRequests(int callerId, long firstSequence) {
+  private MessageWriter beginRequests(int callerId, long firstSequence, long remainingNs) {
     MessageWriter writer = context.getWriter().begin(MessageType.REQUESTS, partitionId);
+    MaxQueueWait.write(writer, remainingNs);
     return writer.putInt(callerId).putLong(awaitedSequence).putLong(firstSequence);
   }
 
@@ -481,6 +528,7 @@ final class RequestChannel {
       SendWindow.release(getUpdate(awaitedSequence++));
       recordProgress();
     }
+    roundTrip.recordProgress(awaitedSequence, context.getNowNs());
     sendSequence = Math.max(sendSequence, awaitedSequence);
     unsentSequence = Math.max(unsentSequence, awaitedSequence);
   }

@@ -21,6 +21,12 @@ final class SendWindow {
   /** One partition may use the limit. This fraction of it is added for the primary's others. */
   private static final int RESERVE_DIVISOR = 8;
 
+  /**
+   * One slow duty cycle overestimates the primary's queue, and must not stop an ordinary load. A
+   * lower scale therefore limits only each partition's own requests.
+   */
+  private static final int MIN_SHARED_SCALE = 16;
+
   private static final long MAX_LATENCY_NS = 100_000_000;
 
   /** Otherwise callers that were busy at different times could all send a large burst together. */
@@ -58,7 +64,10 @@ final class SendWindow {
     shareEndRunTimeNs = runTimeNs + SHARE_LIFETIME_NS;
   }
 
-  /** Takes the {@code windowScale} of the same message. It lasts as long as the share. */
+  /**
+   * Takes the {@code windowScale} of the same message. It outlasts the share while requests are in
+   * flight: the longer the primary's queue is, the rarer are its results.
+   */
   void setScale(int scale) {
     this.scale = scale;
   }
@@ -91,10 +100,13 @@ final class SendWindow {
     if (update.window != this) {
       int chargeBytes = computeCharge(update);
       long partitionBytes = Math.min(precedingCount * chargeBytes, usedBytes);
-      int currentLimitBytes = getLimitBytes(runTimeNs);
+      if (usedBytes == 0 && runTimeNs > shareEndRunTimeNs) {
+        scale = ResultRecord.WHOLE_SHARE;
+      }
+      int sharedLimitBytes = getLimitBytes(Math.max(scale, MIN_SHARED_SCALE), runTimeNs);
       if (precedingCount > 0
-          && usedBytes
-              >= currentLimitBytes + (currentLimitBytes - partitionBytes) / RESERVE_DIVISOR) {
+          && (usedBytes >= sharedLimitBytes + (sharedLimitBytes - partitionBytes) / RESERVE_DIVISOR
+              || partitionBytes >= getLimitBytes(scale, runTimeNs))) {
         return false;
       }
       release(update);
@@ -124,10 +136,9 @@ final class SendWindow {
     }
   }
 
-  private int getLimitBytes(long runTimeNs) {
-    return runTimeNs > shareEndRunTimeNs
-        ? limitBytes
-        : Math.max(limitBytes, shareBytes) * scale / ResultRecord.WHOLE_SHARE;
+  private int getLimitBytes(int limitScale, long runTimeNs) {
+    int wholeBytes = runTimeNs > shareEndRunTimeNs ? limitBytes : Math.max(limitBytes, shareBytes);
+    return wholeBytes * limitScale / ResultRecord.WHOLE_SHARE;
   }
 
   private static int computeCharge(PendingUpdate update) {

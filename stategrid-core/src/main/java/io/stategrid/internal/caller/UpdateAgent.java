@@ -18,6 +18,7 @@ import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.protocol.ResultRecord;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -45,6 +46,9 @@ public final class UpdateAgent {
   private final Consumer<PendingUpdate> batchAdder = batch::add;
   private final UpdatePrefetcher prefetcher = new UpdatePrefetcher();
   private final RequestChannel[] channels;
+
+  /** Those of each channel. A submitter would miss the cache in the channel itself. */
+  private final AtomicInteger[] sessionPermits;
 
   /** When each channel next has work. It is dense, so an idle channel costs no cache miss. */
   private final long[] dueTimesNs;
@@ -94,12 +98,22 @@ public final class UpdateAgent {
     dueTimesNs = new long[channels.length];
     Arrays.fill(dueTimesNs, Long.MAX_VALUE);
     Arrays.setAll(channels, id -> new RequestChannel(context, id, primaries, localReader));
+    sessionPermits =
+        Arrays.stream(channels)
+            .map(RequestChannel::getSessionPermits)
+            .toArray(AtomicInteger[]::new);
     context.addProblemSource(this::collectProblems);
   }
 
   /** Queues an update, from any thread. Returns false for back pressure. */
   public boolean trySubmit(PendingUpdate update) {
     return !isFull && submissions.offer(update);
+  }
+
+  /** As {@link #trySubmit}, but a long backlog of the update's partition is back pressure too. */
+  boolean trySubmitWithinBacklogLimit(PendingUpdate update) {
+    int partitionId = Partitioner.getPartitionId(update.getRoutingKey(), channels.length);
+    return BacklogLimiter.tryAcquirePermit(sessionPermits[partitionId]) && trySubmit(update);
   }
 
   /**

@@ -115,6 +115,17 @@ public final class LogTail {
     return range;
   }
 
+  /** Returns the bytes of the entries after {@code index}, which is at least the base index. */
+  public long computeLengthAfter(long index) {
+    long length = 0;
+    for (long firstIndex = index + 1; firstIndex <= lastIndex; ) {
+      LogSegment segment = findSegment(firstIndex);
+      length += segment.length - segment.getOffset(firstIndex);
+      firstIndex = segment.getLastIndex() + 1;
+    }
+    return length;
+  }
+
   /** Sets the release time of the entries after {@code previousIndex} up to {@code toIndex}. */
   public void setReleaseTimeNs(long previousIndex, long toIndex, long releaseTimeNs) {
     for (long index = previousIndex + 1; index <= toIndex; ) {

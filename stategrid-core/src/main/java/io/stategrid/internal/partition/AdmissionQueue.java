@@ -3,6 +3,7 @@ package io.stategrid.internal.partition;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MaxQueueWait;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import java.util.Arrays;
@@ -14,15 +15,19 @@ import java.util.BitSet;
  * pace, so overload slows its callers but makes no copy stale and starts no failover.
  *
  * <p>Each partition has a queue, and they are served round-robin, so a hot one delays its
- * neighbours by one group. The rows of a group are loaded together first, so that the cache misses
+ * neighbours by one turn. The rows of a group are loaded together first, so that the cache misses
  * of many requests overlap. Under a backlog a group has few partitions, and so becomes few, long
  * appends.
  *
- * <p>A partition that awaits a lease is skipped. A dropped request would cost its caller a timeout
- * and two more passes through this queue.
+ * <p>A partition that awaits a lease or a commit is skipped. A dropped request would cost its
+ * caller a timeout and two more passes through this queue. A message is dropped once its caller
+ * could no longer await the answer; to the protocol, that is a loss.
  */
 final class AdmissionQueue {
-  /** Over twice the send windows of all callers. A message that does not fit is retried. */
+  /**
+   * Over twice the send windows of all callers. A partition holds no more than stays free, so it
+   * cannot exclude the others. A message that does not fit is retried.
+   */
   private static final int MAX_CAPACITY = 16 << 20;
 
   // Commits, acknowledgements and the next tick wait for one slice, plus one message. Shorter
@@ -39,31 +44,40 @@ final class AdmissionQueue {
   /** About a hundred requests, whose rows stay in the cache until they run. */
   private static final int GROUP_BYTES = 4096;
 
+  /** A partition's turn ends after its part of a group, or with the call that exceeds this time. */
+  private static final long MAX_TURN_NS = 2_000_000;
+
   /** The service rate is measured over up to this time, so that one stall hardly changes it. */
   private static final long RATE_INTERVAL_NS = 400_000_000;
 
-  /** Handles a message that is positioned after its partition id. */
-  interface Handler {
-    /** Returns false to get the same message again in the next duty cycle. */
-    boolean handleMessage(byte type, long memberId, int partitionId, MessageReader reader);
+  /** Takes a message of a group, positioned after its {@link MaxQueueWait}. */
+  interface Prefetcher {
+    void addMessage(byte type, int partitionId, MessageReader reader);
+  }
+
+  /** Serves a message that is positioned after its {@link MaxQueueWait}. */
+  interface Server {
+    /** Returns 0, or else a {@code resumeSequence} with which to get the message again later. */
+    long serveMessage(
+        byte type, long memberId, int partitionId, MessageReader reader, long resumeSequence);
   }
 
   /** Tells which partitions cannot serve a message at {@code nowNs}, but are about to. */
-  interface LeaseCheck {
-    boolean isAwaitingLease(int partitionId, long nowNs);
+  interface DeferralCheck {
+    boolean isDeferring(int partitionId, long nowNs);
   }
 
   private final MemberContext context;
   private final SaturationMeter saturation;
   private final ProcessorRunner runner;
-  private final Handler prefetcher;
+  private final Prefetcher prefetcher;
   private final Runnable prefetchFinisher;
-  private final Handler server;
-  private final LeaseCheck leaseCheck;
+  private final Server server;
+  private final DeferralCheck deferralCheck;
   private final MessageReader queuedReader;
-  private final MessageQueue[] queues;
+  private final PartitionQueue[] queues;
 
-  // The partitions that have messages: those that can serve them, and those that await a lease.
+  // The partitions that have messages: those that can serve them, and those that must wait.
   private final BitSet readyIds = new BitSet();
   private final BitSet deferredIds = new BitSet();
 
@@ -73,6 +87,11 @@ final class AdmissionQueue {
 
   private int groupSize;
   private int groupIndex;
+  private long turnDurationNs;
+
+  /** The sender of the last message that the current turn has served, or 0. */
+  private long turnMemberId;
+
   private int nextPartitionId;
   private int queuedLength;
   private int deferredLength;
@@ -90,11 +109,11 @@ final class AdmissionQueue {
       MemberContext context,
       SaturationMeter saturation,
       ProcessorRunner runner,
-      Handler prefetcher,
+      Prefetcher prefetcher,
       Runnable prefetchFinisher,
-      Handler server,
-      LeaseCheck leaseCheck) {
-    this.leaseCheck = leaseCheck;
+      Server server,
+      DeferralCheck deferralCheck) {
+    this.deferralCheck = deferralCheck;
     this.context = context;
     this.saturation = saturation;
     this.runner = runner;
@@ -103,8 +122,8 @@ final class AdmissionQueue {
     this.server = server;
     int partitionCount = context.getConfig().getPartitionCount();
     queuedReader = new MessageReader(partitionCount);
-    queues = new MessageQueue[partitionCount];
-    Arrays.setAll(queues, _ -> new MessageQueue(MAX_CAPACITY / partitionCount));
+    queues = new PartitionQueue[partitionCount];
+    Arrays.setAll(queues, _ -> new PartitionQueue(MAX_CAPACITY / partitionCount));
     groupIds = new int[partitionCount];
     groupLengths = new int[partitionCount];
   }
@@ -114,14 +133,15 @@ final class AdmissionQueue {
     return Math.max(MIN_SLICE_NS, context.getTickIntervalNs() / SLICES_PER_TICK);
   }
 
-  /** Adds the whole message of {@code reader}. */
+  /** Adds the whole message of {@code reader}, which is positioned after its partition id. */
   void add(long memberId, int partitionId, MessageReader reader) {
     int length = MessageQueue.HEADER_LENGTH + reader.getBuffer().capacity();
-    if (queuedLength + length > MAX_CAPACITY) {
+    long expiryTimeNs = context.getNowNs() + MaxQueueWait.readNs(reader);
+    if (queues[partitionId].getLength() + length > MAX_CAPACITY - queuedLength - length) {
       context.increment(Counter.REQUESTS_DROPPED);
       return;
     }
-    queues[partitionId].addMessage(memberId, reader.getBuffer());
+    queues[partitionId].addMessage(memberId, expiryTimeNs, reader.getBuffer());
     queuedLength += length;
     if (deferredIds.get(partitionId)) {
       deferredLength += length;
@@ -141,9 +161,7 @@ final class AdmissionQueue {
 
   /** Serves waiting messages for one slice. With a backlog, the next cycle must follow at once. */
   void doWork(boolean isTick) {
-    if (deferredLength > 0) {
-      resumeDeferredPartitions();
-    }
+    resumeDeferredPartitions();
     if (hasBacklog()) {
       long nowNs = runner.readClockNs();
       long waitNs = Math.min(nowNs - Math.min(nowNs, backlogStartNs), MAX_SERVICE_NS);
@@ -178,10 +196,10 @@ final class AdmissionQueue {
         prefetchGroup();
       }
       int partitionId = groupIds[groupIndex];
-      if (leaseCheck.isAwaitingLease(partitionId, nowNs)) {
+      if (deferralCheck.isDeferring(partitionId, nowNs)) {
         deferPartition(partitionId);
       } else {
-        serveOldestMessage(partitionId);
+        serveOldestMessage(partitionId, nowNs);
       }
       long startNs = nowNs;
       nowNs =
@@ -189,6 +207,16 @@ final class AdmissionQueue {
               ? runner.getLastClockReadNs()
               : runner.readClockNs();
       saturation.recordService(partitionId, nowNs - startNs);
+      turnDurationNs += nowNs - startNs;
+      boolean isTurnExceeded = deferredIds.get(partitionId) || turnDurationNs > MAX_TURN_NS;
+      if (isTurnExceeded && turnMemberId != 0) {
+        queues[partitionId].isolateCaller(turnMemberId);
+      }
+      if (isTurnExceeded || groupLengths[groupIndex] == 0) {
+        groupIndex++;
+        turnDurationNs = 0;
+        turnMemberId = 0;
+      }
     } while (hasBacklog() && nowNs < endNs);
     backlogStartNs = hasBacklog() ? nowNs : Long.MAX_VALUE;
     measureRate(nowNs - periodStartNs, startLength - queuedLength);
@@ -224,13 +252,13 @@ final class AdmissionQueue {
 
   /** Adds a partition's oldest messages to the group, and returns their length. */
   private int prefetchMessages(int partitionId) {
-    MessageQueue queue = queues[partitionId];
+    MessageQueue queue = queues[partitionId].beginTurn();
     int offset = 0;
     for (;
         offset < Math.min(queue.getLength(), GROUP_BYTES);
         offset += queue.getMessageLength(offset)) {
       try {
-        passMessage(queue, offset, prefetcher);
+        prefetcher.addMessage(wrapMessage(queue, offset), partitionId, queuedReader);
       } catch (MalformedMessageException _) {
         // It is reported when it is served.
       }
@@ -238,42 +266,52 @@ final class AdmissionQueue {
     return offset;
   }
 
-  private void serveOldestMessage(int partitionId) {
-    MessageQueue queue = queues[partitionId];
+  private void serveOldestMessage(int partitionId, long nowNs) {
+    MessageQueue queue = queues[partitionId].getCurrentQueue();
+    turnMemberId = queue.getMemberId(0);
     try {
-      if (!passMessage(queue, 0, server)) {
-        return;
+      if (nowNs > queue.getOldestExpiryTimeNs()) {
+        context.increment(Counter.REQUESTS_EXPIRED);
+      } else {
+        queue.resumeSequence =
+            server.serveMessage(
+                wrapMessage(queue, 0),
+                turnMemberId,
+                partitionId,
+                queuedReader,
+                queue.resumeSequence);
+        if (queue.resumeSequence != 0) {
+          return;
+        }
       }
     } catch (MalformedMessageException exception) {
-      context.reportMalformedMessage(queue.getMemberId(0), exception);
+      context.reportMalformedMessage(turnMemberId, exception);
     }
-    int length = queue.removeOldestMessage();
+    int length = queues[partitionId].removeOldestMessage();
     queuedLength -= length;
     groupLengths[groupIndex] -= length;
-    if (groupLengths[groupIndex] == 0) {
-      groupIndex++;
-      if (queue.getLength() == 0) {
-        readyIds.clear(partitionId);
-      }
+    if (queues[partitionId].getLength() == 0) {
+      readyIds.clear(partitionId);
     }
   }
 
-  private boolean passMessage(MessageQueue queue, int offset, Handler handler) {
-    MessageReader reader = queue.wrapMessage(offset, queuedReader);
-    byte type = reader.getByte();
-    return handler.handleMessage(type, queue.getMemberId(offset), reader.getPartitionId(), reader);
+  /** Positions {@link #queuedReader} after a message's {@link MaxQueueWait}; returns its type. */
+  private byte wrapMessage(MessageQueue queue, int offset) {
+    byte type = queue.wrapMessage(offset, queuedReader).getByte();
+    queuedReader.skip(Short.BYTES + MaxQueueWait.LENGTH);
+    return type;
   }
 
   private void deferPartition(int partitionId) {
-    groupIndex++;
     readyIds.clear(partitionId);
     deferredIds.set(partitionId);
     deferredLength += queues[partitionId].getLength();
   }
 
-  private void resumeDeferredPartitions() {
+  /** Makes the messages part of the backlog whose partitions no longer wait. */
+  void resumeDeferredPartitions() {
     for (int id = deferredIds.nextSetBit(0); id >= 0; id = deferredIds.nextSetBit(id + 1)) {
-      if (!leaseCheck.isAwaitingLease(id, context.getNowNs())) {
+      if (!deferralCheck.isDeferring(id, context.getNowNs())) {
         deferredIds.clear(id);
         readyIds.set(id);
         deferredLength -= queues[id].getLength();

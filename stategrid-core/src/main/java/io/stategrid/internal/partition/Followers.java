@@ -97,6 +97,11 @@ final class Followers {
     return replicatedIndex;
   }
 
+  /** Returns the last entry that the set's backup at {@code backupIndex} has reported. */
+  long getReceivedIndex(int backupIndex) {
+    return followers.get(backupIndex).receivedIndex;
+  }
+
   /** Returns the time until which the required number of backups have granted a lease. */
   long getLeaseEndNs() {
     return leaseEndNs;

@@ -69,11 +69,14 @@ final class Partition implements LogSource {
     return primary != null && primary.isOpen() ? primary : null;
   }
 
-  /** Returns whether this member has just begun an epoch as the primary, or just lost its lease. */
-  boolean isAwaitingLease(long nowNs) {
+  /**
+   * Returns whether this member has just begun an epoch as the primary, or must otherwise wait
+   * before it serves callers.
+   */
+  boolean isDeferringCallers(long nowNs) {
     return recovery != null
         ? nowNs - recovery.getStartTimeNs() < LeasePolicy.MAX_LEASE_NS
-        : primary != null && primary.isAwaitingRenewal(nowNs);
+        : primary != null && primary.isDeferringCallers(nowNs);
   }
 
   Replica getReplica() {

@@ -105,6 +105,7 @@ public final class PartitionAgent {
             new SystemEntryWriter(),
             new FramePublisher(context, conflation),
             new ResultSender(context),
+            new UnreplicatedBudget(rowMemory.getCapacities(), partitionCount),
             new UnsafeBuffer(new byte[LogEntry.MAX_LENGTH]));
     partitions = new Partition[partitionCount];
     for (int id = 0; id < partitionCount; id++) {
@@ -144,7 +145,7 @@ public final class PartitionAgent {
             prefetcher::addMessage,
             prefetcher::loadGroup,
             this::serveCaller,
-            (partitionId, nowNs) -> partitions[partitionId].isAwaitingLease(nowNs));
+            (partitionId, nowNs) -> partitions[partitionId].isDeferringCallers(nowNs));
     congestion = new CongestionMonitor(context);
     releaseDelayPolicy = new ReleaseDelayPolicy(context);
   }
@@ -275,6 +276,7 @@ public final class PartitionAgent {
       services.leasePolicy().update(releaseDelayNs, congestion.isOverloaded());
     }
     cycle.commitEntries(releaseDelayNs, isHeartbeatDue, getLoadLevel());
+    admissionQueue.resumeDeferredPartitions();
   }
 
   /** Returns whether requests wait, so that {@link #doWork} has work without a further event. */
@@ -381,16 +383,17 @@ public final class PartitionAgent {
     return saturation.isBusy() ? LoadLevel.BUSY : LoadLevel.LIGHT;
   }
 
-  private boolean serveCaller(byte type, long memberId, int partitionId, MessageReader reader) {
+  private long serveCaller(
+      byte type, long memberId, int partitionId, MessageReader reader, long resumeSequence) {
     Primary primary = partitions[partitionId].getOpenPrimary();
     if (primary == null || state == null) {
-      return true;
+      return 0;
     }
     cycle.activatePartition(partitionId);
     if (type == MessageType.READ) {
       readServer.onRead(memberId, primary, reader);
-      return true;
+      return 0;
     }
-    return requestServer.onRequests(memberId, primary, state, reader);
+    return requestServer.onRequests(memberId, primary, state, reader, resumeSequence);
   }
 }

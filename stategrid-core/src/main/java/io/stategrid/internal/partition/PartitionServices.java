@@ -20,4 +20,5 @@ record PartitionServices(
     SystemEntryWriter systemEntries,
     FramePublisher publisher,
     ResultSender resultSender,
+    UnreplicatedBudget unreplicatedBudget,
     UnsafeBuffer entry) {}

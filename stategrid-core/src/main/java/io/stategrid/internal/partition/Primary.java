@@ -33,6 +33,12 @@ final class Primary implements RowSource {
    */
   private static final int MAX_UNBROADCAST_ENTRIES = 16;
 
+  /**
+   * A backup that lacks an older entry no longer holds back long bursts, so a slow or dead one
+   * delays no load that takes this long to fill the {@link UnreplicatedBudget}.
+   */
+  private static final long MAX_AWAITED_BACKUP_LAG_NS = 500_000_000;
+
   private static final long SAMPLE_INTERVAL_NS = 100_000_000;
 
   private final PartitionServices services;
@@ -47,6 +53,9 @@ final class Primary implements RowSource {
 
   /** The published entries after this one have gone only to the hosts of their callers. */
   private long broadcastIndex;
+
+  /** What this partition takes of the {@link UnreplicatedBudget}. */
+  private long unreplicatedLength;
 
   private long openTimeNs;
   private long lastReleaseTimeNs;
@@ -133,11 +142,14 @@ final class Primary implements RowSource {
   }
 
   /**
-   * Returns whether the lease has ended so shortly before {@code timeNs} that it may be renewed.
+   * Returns whether callers must wait at {@code timeNs}: for the backups, or because the lease has
+   * ended so recently that it may be renewed.
    */
-  boolean isAwaitingRenewal(long timeNs) {
+  boolean isDeferringCallers(long timeNs) {
     long leaseEndNs = getLeaseEndNs();
-    return timeNs > leaseEndNs && timeNs - LeasePolicy.MAX_LEASE_NS < leaseEndNs;
+    return timeNs > leaseEndNs
+        ? timeNs - LeasePolicy.MAX_LEASE_NS < leaseEndNs
+        : services.unreplicatedBudget().isExhausted(unreplicatedLength);
   }
 
   /** Returns whether entries may be appended. */
@@ -202,7 +214,9 @@ final class Primary implements RowSource {
 
   /** Appends the finished entry at offset 0 of {@code entry}. */
   void appendEntry(DirectBuffer entry) {
-    replica.append(entry, 0, LogEntry.getLength(entry, 0));
+    int length = LogEntry.getLength(entry, 0);
+    replica.append(entry, 0, length);
+    setUnreplicatedLength(unreplicatedLength + length);
   }
 
   /** Frees the completion records of the callers that {@code state} has expired. */
@@ -274,6 +288,9 @@ final class Primary implements RowSource {
     } else if (isHeartbeatDue) {
       releaseEntries(publishedIndex, targetNs, true);
     }
+    if (unreplicatedLength > 0) {
+      setUnreplicatedLength(replica.getLog().computeLengthAfter(findReplicatedIndex()));
+    }
   }
 
   void collectReports(ReportSink sink, boolean isActive) {
@@ -305,6 +322,7 @@ final class Primary implements RowSource {
   /** Ends the role. The log tail no longer waits for publication. */
   void close() {
     isOpen = false;
+    setUnreplicatedLength(0);
     replica.storeEntries();
     replica.getLog().setEvictionLimit(Long.MAX_VALUE);
   }
@@ -339,6 +357,25 @@ final class Primary implements RowSource {
       broadcastIndex = index;
       log.setEvictionLimit(index);
     }
+  }
+
+  /** Returns the last published entry that every punctual backup has received. */
+  private long findReplicatedIndex() {
+    long replicatedIndex = publishedIndex;
+    for (int backupIndex = 0; backupIndex < set.backups().size(); backupIndex++) {
+      long index = followers.getReceivedIndex(backupIndex);
+      if (index < replicatedIndex
+          && index >= Math.max(startIndex, replica.getLog().getBaseIndex())
+          && context.getNowNs() - getReleaseTimeNs(index + 1) < MAX_AWAITED_BACKUP_LAG_NS) {
+        replicatedIndex = index;
+      }
+    }
+    return replicatedIndex;
+  }
+
+  private void setUnreplicatedLength(long length) {
+    services.unreplicatedBudget().addLength(length - unreplicatedLength);
+    unreplicatedLength = length;
   }
 
   private long getCommitIndex() {

@@ -17,7 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * row that has not changed lately neither waits nor makes the reader's next read miss its copy.
  *
  * <pre>
- * READ:        partitionId u16, readId i64, routingKey i64, a RowRecord without a value for each row
+ * READ:        partitionId u16, MaxQueueWait, readId i64, routingKey i64, a RowRecord without a
+ *              value for each row
  * READ_RESULT: readId i64, epoch i32, sendTimeNs i64, releaseTimeNs i64, then version i64 and a
  *              RowRecord for each row; no rows if they do not fit one message
  * </pre>
@@ -42,7 +43,7 @@ final class ReadServer {
     this.context = context;
   }
 
-  /** Handles READ, after its partition id. */
+  /** Handles READ, from its {@code readId} on. */
   void onRead(long memberId, Primary primary, MessageReader reader) {
     long readId = reader.getLong();
     long routingKey = reader.getLong();

@@ -23,10 +23,10 @@ final class RequestPrefetcher {
     this.rowPrefetcher = rowPrefetcher;
   }
 
-  /** Adds a message of the {@link AdmissionQueue} to the group. Always returns true. */
-  boolean addMessage(byte type, long unusedMemberId, int partitionId, MessageReader reader) {
+  /** Adds a message of the {@link AdmissionQueue} to the group. */
+  void addMessage(byte type, int partitionId, MessageReader reader) {
     if (type != MessageType.REQUESTS || partitions[partitionId].getOpenPrimary() == null) {
-      return true;
+      return;
     }
     callerIds.addInt(reader.getInt());
     partitionIds.addInt(partitionId);
@@ -39,7 +39,6 @@ final class RequestPrefetcher {
       runner.prefetchRows(
           rows, processorId, routingKey, reader.getBuffer(), reader.skip(length), length);
     }
-    return true;
   }
 
   /** Loads what the added messages need. */

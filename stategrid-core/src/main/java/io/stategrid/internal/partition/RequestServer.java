@@ -8,6 +8,7 @@ import io.stategrid.internal.memory.GrowthGate;
 import io.stategrid.internal.partition.EarlyRequests.Source;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
+import io.stategrid.internal.protocol.MaxQueueWait;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.replication.CallerTable;
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * result. A message without requests frees the results that the caller has received.
  *
  * <pre>
- * REQUESTS:    partitionId u16, callerId i32, lowestAwaitedSequence i64, firstSequence i64, then for
- *              each: processorId i32, routingKey i64, argumentsLength u16, arguments
+ * REQUESTS:    partitionId u16, MaxQueueWait, callerId i32, lowestAwaitedSequence i64,
+ *              firstSequence i64, then for each:
+ *              processorId i32, routingKey i64, argumentsLength u16, arguments
  * </pre>
  */
 final class RequestServer {
   private static final long MAX_SEQUENCE = 1L << 62;
-  private static final int LOWEST_AWAITED_OFFSET = Byte.BYTES + Short.BYTES + Integer.BYTES;
+  private static final int LOWEST_AWAITED_OFFSET =
+      Byte.BYTES + Short.BYTES + MaxQueueWait.LENGTH + Integer.BYTES;
 
   private final MemberContext context;
   private final ProcessorRunner runner;
@@ -40,7 +43,7 @@ final class RequestServer {
   private final EarlyRequests earlyRequests;
   private final MessageReader heldReader;
 
-  /** Where the last message was interrupted, or 0. Its earlier requests are not duplicates. */
+  /** Where the current message was interrupted, or 0. */
   private long interruptedSequence;
 
   RequestServer(
@@ -60,12 +63,17 @@ final class RequestServer {
   }
 
   /**
-   * Handles REQUESTS, after its partition id. An early message is held; anything else that cannot
-   * run now is dropped and retried. Returns false if its calls have taken a slice: the agent must
-   * renew its leases before the rest.
+   * Handles REQUESTS, from its {@code callerId} on. An early message is held; anything else that
+   * cannot run now is dropped and retried. Returns 0, or the sequence at which the rest must wait
+   * for the agent's other work or for a commit. That is the next call's {@code resumeSequence},
+   * before which no request is a duplicate.
    */
-  boolean onRequests(long memberId, Primary primary, ClusterState state, MessageReader reader) {
-    long resumeSequence = interruptedSequence;
+  long onRequests(
+      long memberId,
+      Primary primary,
+      ClusterState state,
+      MessageReader reader,
+      long resumeSequence) {
     interruptedSequence = 0;
     int callerId = reader.getInt();
     long lowestAwaited = reader.getLong();
@@ -73,15 +81,15 @@ final class RequestServer {
       throw new MalformedMessageException(
           "lowestAwaitedSequence=" + lowestAwaited + " is out of range");
     }
-    if (!runRequests(memberId, primary, state, callerId, lowestAwaited, resumeSequence, reader)) {
-      return false;
+    if (runRequests(memberId, primary, state, callerId, lowestAwaited, resumeSequence, reader)
+        && !earlyRequests.isEmpty()) {
+      runHeldMessages(memberId, primary, state, callerId, lowestAwaited, resumeSequence);
     }
-    return earlyRequests.isEmpty()
-        || runHeldMessages(memberId, primary, state, callerId, lowestAwaited, resumeSequence);
+    return interruptedSequence;
   }
 
-  /** Runs the caller's held messages that no gap precedes. Returns false if they take a slice. */
-  private boolean runHeldMessages(
+  /** Runs the caller's held messages that no gap precedes, for at most a slice. */
+  private void runHeldMessages(
       long memberId,
       Primary primary,
       ClusterState state,
@@ -95,11 +103,11 @@ final class RequestServer {
       long expected = getExpectedSequence(callers.findRecords(callerId), lowestAwaited);
       EarlyRequests.Message held = earlyRequests.findRunnableMessage(source, expected);
       if (held == null) {
-        return true;
+        return;
       }
       if (runner.getLastClockReadNs() > sliceEndNs) {
         interruptedSequence = expected;
-        return false;
+        return;
       }
       heldReader.wrap(held.bytes, 0, held.bytes.capacity()).skip(LOWEST_AWAITED_OFFSET);
       long heldLowestAwaited = Math.max(lowestAwaited, heldReader.getLong());
@@ -114,7 +122,7 @@ final class RequestServer {
         }
       }
       if (isInterrupted) {
-        return false;
+        return;
       }
     }
   }
@@ -171,7 +179,7 @@ final class RequestServer {
           repeatResult(primary, callerId, records, sequence);
         }
       } else if (runner.getLastClockReadNs() > sliceEndNs
-          || primary.isAwaitingRenewal(runner.getLastClockReadNs())) {
+          || primary.isDeferringCallers(runner.getLastClockReadNs())) {
         interruptedSequence = sequence;
         return false;
       } else if (!canExecute || !primary.hasLeaseAt(runner.getLastClockReadNs())) {

@@ -178,8 +178,8 @@ public final class CompletionRecords {
   private void reserveLongResult(int newLength) {
     compactLongResults(lastSequence);
     int neededLength = longResultsEnd + newLength + slotCount * SPARE_BYTES_PER_SLOT;
-    if (neededLength + longResultsEnd / 2 > longResults.capacity()) {
-      resizeLongResults(2 * neededLength);
+    if (neededLength + longResultsEnd / 3 > longResults.capacity()) {
+      resizeLongResults(neededLength + neededLength / 2);
     }
   }
 

@@ -33,7 +33,7 @@ import java.util.zip.CRC32C;
  */
 final class PacketFormat {
   static final short MAGIC = 0x4753;
-  static final byte VERSION = 12;
+  static final byte VERSION = 13;
   static final byte KIND_CHECKSUMMED = 0;
   static final byte KIND_ENCRYPTED = 1;
 

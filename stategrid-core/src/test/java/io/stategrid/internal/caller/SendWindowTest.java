@@ -3,6 +3,7 @@ package io.stategrid.internal.caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Processor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,29 @@ class SendWindowTest {
 
     assertEquals(2731, fillWindow(window, null));
     assertEquals(341, fillWindow(window, null, false));
+  }
+
+  @Test
+  void scaleOfLongQueueLimitsHotPartitionButLeavesOthersASixteenth() {
+    SendWindow window = new SendWindow(1, 3);
+    window.setScale(1);
+
+    assertEquals(11, fillWindow(window, null));
+    assertEquals(182, fillWindow(window, null, false));
+  }
+
+  @Test
+  void scaleLapsesOnlyWithoutRequestsInFlight() {
+    SendWindow busyWindow = new SendWindow(1, 3);
+    busyWindow.setScale(1);
+    fillWindow(busyWindow, null);
+    SendWindow idleWindow = new SendWindow(1, 3);
+    idleWindow.setScale(1);
+
+    List.of(busyWindow, idleWindow).forEach(window -> window.recordShare(0, -1_000_000_000));
+
+    assertEquals(11, fillWindow(busyWindow, null));
+    assertEquals(2731, fillWindow(idleWindow, null));
   }
 
   private static int countAdmittedCallsWithShare(int share, long ageNs) {

@@ -10,6 +10,7 @@ import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
+import io.stategrid.internal.node.Node;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.ResultRecord;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,43 @@ class HotPartitionTest {
     submitCalls(neighbourKey, 10, 0).forEach(this::assertApplied);
 
     assertTrue(slowCallCount - startCount < 20, "waitCount=" + (slowCallCount - startCount));
+  }
+
+  @Test
+  void neighbourWaitsForOneSlowCallWithShortArguments() {
+    long neighbourKey = findNeighbourKey();
+    submitCalls(KEY, 200, 0).forEach(this::assertApplied);
+    submitHotCalls(300, new Counter(5_000_000, ""));
+    grid.cluster.runUntil(() -> slowCallCount >= 5, CounterCluster.TIMEOUT);
+    int startCount = slowCallCount;
+
+    submitCalls(neighbourKey, 1, 0).forEach(this::assertApplied);
+
+    assertTrue(slowCallCount - startCount < 10, "waitCount=" + (slowCallCount - startCount));
+  }
+
+  @Test
+  void fullQueueOfHotPartitionLeavesRoomForNeighbour() {
+    long neighbourKey = findNeighbourKey();
+    Node node = primary.getNode();
+    List<UnsafeBuffer> requests = new ArrayList<>();
+    primary.interceptMessages((sourceId, buffer, offset, length) -> {
+      if (buffer.getByte(offset) == MessageType.REQUESTS) {
+        requests.add(new UnsafeBuffer(new byte[length]));
+        requests.getLast().putBytes(0, buffer, offset, length);
+        // The neighbour's request arrives behind 16 MiB of repetitions of the hot one.
+        for (int count = 0; requests.size() == 2 && count < (16 << 20) / length; count++) {
+          node.onMessage(sourceId, requests.getFirst(), 0, length);
+        }
+      }
+      node.onMessage(sourceId, buffer, offset, length);
+    });
+    submitCalls(KEY, 1, 0).forEach(this::assertApplied);
+
+    submitCalls(neighbourKey, 1, 0).forEach(this::assertApplied);
+
+    assertTrue(CounterCluster.getStatistic(primary, "requests_dropped") > 0);
+    assertEquals(0, CounterCluster.getStatistic(caller, "repeated_requests"));
   }
 
   @Test

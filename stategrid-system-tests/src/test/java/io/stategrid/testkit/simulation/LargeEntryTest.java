@@ -85,6 +85,47 @@ class LargeEntryTest {
     assertTrue(entryCount > 0 && entryCount < 80, "entryCount=" + entryCount);
   }
 
+  @Test
+  void primaryBoundsUncommittedWritesThatGrowWithoutWarning() {
+    runBurst(new Lengths(0, 0));
+    UpdateSession session = grid.getNonReplicas().getFirst().getNode().openSession(PIPELINE_DEPTH);
+    Value<Lengths> arguments = EXPAND.getArgumentSchema().newValue();
+    arguments.set(new Lengths(0, 16_000));
+    CounterCluster.dropMessages(primary, MessageType.APPEND_ACK);
+    long startIndex = getLastIndex();
+
+    for (int count = 0; count < 200; count++) {
+      assertTrue(session.trySubmit(EXPAND, CounterCluster.KEY, arguments, count));
+    }
+    grid.cluster.runFor(Duration.ofMillis(10));
+
+    // Four such entries exceed the simulation's budget, and each idle caller adds a receipt.
+    long entryCount = getLastIndex() - startIndex;
+    assertTrue(entryCount >= 4 && entryCount < 10, "entryCount=" + entryCount);
+    primary.interceptMessages(primary.getNode());
+    awaitResults(List.of(session));
+  }
+
+  @Test
+  void burstOfLongWritesWaitsBrieflyForSlowerBackup() {
+    runBurst(new Lengths(0, 0));
+    UpdateSession session = grid.getNonReplicas().getFirst().getNode().openSession(PIPELINE_DEPTH);
+    Value<Lengths> arguments = EXPAND.getArgumentSchema().newValue();
+    arguments.set(new Lengths(0, 16_000));
+    SimulatedProcess backup = grid.getReplicas().getLast();
+    CounterCluster.dropMessages(backup, MessageType.APPEND);
+    long startIndex = getLastIndex();
+
+    for (int count = 0; count < 200; count++) {
+      assertTrue(session.trySubmit(EXPAND, CounterCluster.KEY, arguments, count));
+    }
+    grid.cluster.runFor(Duration.ofMillis(20));
+    long entryCount = getLastIndex() - startIndex;
+
+    assertTrue(entryCount >= 4 && entryCount < 10, "entryCount=" + entryCount);
+    awaitResults(List.of(session));
+  }
+
   private long getLastIndex() {
     RowData row = ((RowBuffer<?>) CounterCluster.COUNTERS.newRow().setKey(0)).getData();
     primary

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class RequestRepairTest {
   private static final int UPDATE_COUNT = 12;
   private static final int FIRST_SEQUENCE_OFFSET =
-      Byte.BYTES + Short.BYTES + Integer.BYTES + Long.BYTES;
+      Byte.BYTES + Short.BYTES + 2 * Integer.BYTES + Long.BYTES;
 
   /** Each update has messages of its own. */
   private static final Duration SUBMISSION_INTERVAL = Duration.ofMillis(1);

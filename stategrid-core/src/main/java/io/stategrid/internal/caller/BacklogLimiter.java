@@ -1,0 +1,83 @@
+package io.stategrid.internal.caller;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Gives sessions back pressure once the unsent updates to one partition need a tenth of {@code
+ * update_timeout} at the measured rate. An accepted update thus completes in time, and a backlog
+ * ends soon after its overload. See journal/decisions/sustained-overload.md.
+ *
+ * <p>The rate is measured from one result to another, while updates wait. A burst is therefore
+ * accepted, and so are the updates that wait through an outage.
+ */
+final class BacklogLimiter {
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+  private static final int TIMEOUT_DIVISOR = 10;
+  private static final int INTERVALS_PER_MAX_WAIT = 4;
+
+  private final long maxWaitNs;
+
+  /** How many more updates sessions may submit. Without a backlog, nobody writes it. */
+  private final AtomicInteger permits = new AtomicInteger(UNLIMITED);
+
+  private boolean hasBacklog;
+  private int maxBacklogCount = UNLIMITED;
+  private long intervalStartNs;
+
+  /** The results since the one that began the interval, or -1 before that one. */
+  private long resultCount = -1;
+
+  BacklogLimiter(long updateTimeoutNs) {
+    maxWaitNs = updateTimeoutNs / TIMEOUT_DIVISOR;
+  }
+
+  /** Returns the permits, which submitting threads pass to {@link #tryAcquirePermit}. */
+  AtomicInteger getPermits() {
+    return permits;
+  }
+
+  /** Returns whether a session may submit one update. Any thread may call this. */
+  static boolean tryAcquirePermit(AtomicInteger permits) {
+    int count = permits.get();
+    while (count != UNLIMITED && count > 0 && !permits.compareAndSet(count, count - 1)) {
+      count = permits.get();
+    }
+    return count > 0;
+  }
+
+  void recordResult(long nowNs) {
+    if (!hasBacklog) {
+      return;
+    }
+    long elapsedNs = nowNs - intervalStartNs;
+    if (++resultCount == 0) {
+      intervalStartNs = nowNs;
+    } else if (elapsedNs > maxWaitNs / INTERVALS_PER_MAX_WAIT) {
+      maxBacklogCount = (int) Math.ceil((double) resultCount * maxWaitNs / elapsedNs);
+      intervalStartNs = nowNs;
+      resultCount = 0;
+    }
+  }
+
+  /**
+   * Records the number of unsent updates. While some have a low priority, none is limited: those
+   * are refused first, by the {@link OverloadDetector}.
+   */
+  void recordBacklog(int unsentCount, boolean hasLowPriority) {
+    if (unsentCount == 0 && !hasBacklog) {
+      return;
+    }
+    hasBacklog = unsentCount > 0;
+    if (!hasBacklog) {
+      maxBacklogCount = UNLIMITED;
+      resultCount = -1;
+    }
+    int count =
+        hasLowPriority || maxBacklogCount == UNLIMITED
+            ? UNLIMITED
+            : Math.max(0, maxBacklogCount - unsentCount);
+    if (permits.get() != count) {
+      permits.set(count);
+    }
+  }
+}

@@ -35,13 +35,15 @@ public final class ExpiryDeleter {
 
   /** The scan of one table for the rows up to a version. */
   private static final class Pass {
+    final int tableId;
     final RowCursor cursor;
     final long expiredVersion;
     final UnsafeBuffer items;
     int offset;
     int limit;
 
-    Pass(RowCursor cursor, long expiredVersion, UnsafeBuffer items) {
+    Pass(int tableId, RowCursor cursor, long expiredVersion, UnsafeBuffer items) {
+      this.tableId = tableId;
       this.cursor = cursor;
       this.expiredVersion = expiredVersion;
       this.items = items;
@@ -71,8 +73,13 @@ public final class ExpiryDeleter {
     nsPerCredit = NS_PER_CREDIT * partitionCount;
   }
 
-  /** Does a short step. The primary must be able to append entries. */
+  /** Does a short step. The primary must be able to append entries, and have recorded the time. */
   public void deleteRows(long nowNs, long commitIndex) {
+    if (pass != null
+        && ExpiryMarks.readExpiredVersion(rows, pass.tableId, row) < pass.expiredVersion) {
+      passedVersionsByTableId.remove(pass.tableId); // The retention has been lengthened.
+      pass = null;
+    }
     if (pass == null && !tryStartPass(nowNs)) {
       return;
     }
@@ -109,7 +116,7 @@ public final class ExpiryDeleter {
           creditedRowCount = rows.getRowCount();
         }
         passedVersionsByTableId.put(tableId, version);
-        pass = new Pass(rows.openCursor(id -> id == tableId), version, items);
+        pass = new Pass(tableId, rows.openCursor(id -> id == tableId), version, items);
         credits = 0;
         creditTimeNs = nowNs;
         return true;

@@ -100,6 +100,22 @@ final class ExpiryMarks {
     return expiredVersion > previousVersion;
   }
 
+  /**
+   * Withdraws the expiry of the rows that {@code history} does not show to be too old, because the
+   * retention may have been lengthened. That is only for a copied table, whose rows are present
+   * until they are deleted. Returns whether there were any.
+   */
+  boolean limitExpiry(AppendHistory history, long nowMs, long retentionMs) {
+    return limitExpiry(history.findLastIndex(nowMs - addDrift(retentionMs)));
+  }
+
+  /** As the other overload, for the rows after {@code version}. */
+  boolean limitExpiry(long version) {
+    long previousVersion = expiredVersion;
+    expiredVersion = Math.min(expiredVersion, version);
+    return expiredVersion < previousVersion;
+  }
+
   /** Withdraws the deadline, because the time is unknown. Returns whether there was one. */
   boolean removeDeadline(long lastIndex) {
     if (deadlineMs == NO_DEADLINE) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.stategrid.internal.protocol.MessageReader;
+import io.stategrid.internal.protocol.TableFilter;
 import io.stategrid.internal.store.ReplicaRows;
 import io.stategrid.internal.store.RowData;
 import java.util.ArrayList;
@@ -133,6 +134,7 @@ public final class PartitionTime {
     List<ClockSample> samples = new ArrayList<>();
     samples.add(host.createSample(nowNs));
     followers.collectSamples(nowNs, samples);
+    boolean mayHaveNewRetentions = !hasStarted || knownChangeCount != getChangeCount();
     knownChangeCount = getChangeCount();
     recordTimeNs = nowNs;
     dueTimeNs = Long.MAX_VALUE;
@@ -164,7 +166,9 @@ public final class PartitionTime {
     }
     restoredAgeMs = 0;
     for (int tableIndex = 0; tableIndex < retentions.getTableCount(); tableIndex++) {
-      writeMarks(tableIndex, lastIndex, nowMs, writer);
+      boolean isExpiryRevocable =
+          mayHaveNewRetentions && TableFilter.isCopiedAnywhere(retentions.getTableId(tableIndex));
+      writeMarks(tableIndex, lastIndex, nowMs, isExpiryRevocable, writer);
     }
   }
 
@@ -255,14 +259,22 @@ public final class PartitionTime {
     return delayMs;
   }
 
-  private void writeMarks(int tableIndex, long lastIndex, long nowMs, Consumer<RowData> writer) {
+  private void writeMarks(
+      int tableIndex,
+      long lastIndex,
+      long nowMs,
+      boolean isExpiryRevocable,
+      Consumer<RowData> writer) {
     ExpiryMarks tableMarks = getMarks(tableIndex);
     long retentionMs = retentions.getRetentionMs(tableIndex);
     boolean hasChanged;
     if (lowerRecord != null || retentionMs == Retentions.NONE) {
-      hasChanged = tableMarks.removeDeadline(lastIndex);
+      hasChanged = isExpiryRevocable && tableMarks.limitExpiry(0);
+      hasChanged |= tableMarks.removeDeadline(lastIndex);
     } else {
-      hasChanged = tableMarks.advanceTime(lastIndex, nowMs + lowerOffsetMs, retentionMs);
+      hasChanged =
+          isExpiryRevocable && tableMarks.limitExpiry(history, nowMs + lowerOffsetMs, retentionMs);
+      hasChanged |= tableMarks.advanceTime(lastIndex, nowMs + lowerOffsetMs, retentionMs);
       hasChanged |= tableMarks.expireRows(history, nowMs + lowerOffsetMs, retentionMs);
       scheduleWrite(tableMarks.getDeadlineMs() - lowerOffsetMs);
     }

@@ -8,6 +8,7 @@ import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import io.stategrid.internal.catalog.CatalogChange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +123,32 @@ class CopiedRetentionTest {
       cluster.runFor(Duration.ofMillis(200));
       deleteCount = countDeletes(cluster) - deleteCount;
       assertTrue(deleteCount > 100 && deleteCount <= 620, "deleteCount=" + deleteCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lengthenedRetentionKeepsRowsThatWereDueButPresent(boolean hasFailover) {
+    // This partition earns 3,000 deletes a second, so its rows stay due for seconds.
+    try (SimulatedCluster cluster = startCluster(1, 60)) {
+      SimulatedProcess primary =
+          cluster.findPrimary(cluster.getProcesses().getFirst().getClient().getPartitionId(1));
+      for (int batch = 0; batch < 10; batch++) {
+        primary.getClient().update(INSERT_BATCH, 1, new Session(batch));
+      }
+      cluster.runUntil(() -> countDeletes(cluster) > 0, CounterCluster.TIMEOUT);
+
+      CatalogChanges.applyChange(
+          cluster, CatalogChange.setRetention("sessions", Duration.ofHours(1)));
+      cluster.runFor(Duration.ofMillis(50));
+      long deleteCount = countDeletes(cluster);
+      if (hasFailover) {
+        primary.pause(1_000_000_000);
+      }
+      cluster.runFor(Duration.ofSeconds(2));
+
+      assertTrue(deleteCount < 5 * BATCH_SIZE, "deleteCount=" + deleteCount);
+      assertEquals(deleteCount, countDeletes(cluster));
     }
   }
 

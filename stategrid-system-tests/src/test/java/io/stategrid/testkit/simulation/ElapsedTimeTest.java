@@ -10,7 +10,6 @@ import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.CatalogChange;
-import io.stategrid.internal.cluster.CatalogClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -315,16 +314,7 @@ class ElapsedTimeTest {
   }
 
   private void setRetention(Duration retention) {
-    try (SimulatedInit operator = new SimulatedInit(cluster)) {
-      CatalogClient client =
-          new CatalogClient(
-              operator.getTransport(),
-              cluster.getProcesses().stream().map(SimulatedProcess::getAddress).toList(),
-              CatalogChange.setRetention("ids", retention),
-              1);
-      cluster.runUntil(
-          () -> client.pollCatalog(cluster.getScheduler().getNowNs()) != null, TIMEOUT);
-    }
+    CatalogChanges.applyChange(cluster, CatalogChange.setRetention("ids", retention));
   }
 
   private static void stepWallClocks(List<SimulatedProcess> processes, long stepMs) {

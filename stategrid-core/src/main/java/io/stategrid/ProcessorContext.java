@@ -17,9 +17,9 @@ public interface ProcessorContext {
   <T> Row<T> getRow(Table<T> table, CharSequence key);
 
   /**
-   * Passes a copy of each present row of {@code table} under the routing key to {@code action}, in
-   * no particular order and with this call's earlier writes. A change of a copy is no write. It
-   * visits the table's keys in the whole partition, so it is for rare work such as a migration.
+   * Passes a read-only copy of each present row of {@code table} under the routing key to {@code
+   * action}, in no particular order and with this call's earlier writes. A setter of a copy throws.
+   * It visits the table's keys in the whole partition, so it is for rare work such as a migration.
    */
   default <T> void forEachRow(Table<T> table, Consumer<Row<T>> action) {
     throw new UnsupportedOperationException(getClass().getName() + " does not list rows");

@@ -10,6 +10,7 @@ import io.stategrid.internal.catalog.DeclarationGate;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.schema.CallLoan;
 import io.stategrid.internal.schema.CallRow;
+import io.stategrid.internal.schema.ListedRow;
 import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
@@ -232,7 +233,7 @@ final class Invocation implements ProcessorContext {
     visitRows(
         table,
         data -> {
-          RowBuffer<T> copy = new RowBuffer<>(table);
+          RowBuffer<T> copy = new ListedRow<>(table);
           copy.getData().copyKey(data);
           copy.getData().copyContent(data);
           action.accept(copy);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ValueBuffer} whose data also holds a table id, a key and a version. */
 public sealed class RowBuffer<T> extends ValueBuffer<T> implements Row<T>
-    permits BorrowedRow, BoundRow {
+    permits BorrowedRow, BoundRow, ListedRow {
   private final Table<T> table;
 
   /** The last catalog known to include the table. A racing write only causes another check. */

@@ -10,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
+import java.util.concurrent.locks.LockSupport;
 import org.agrona.BitUtil;
 
 /**
@@ -34,6 +35,10 @@ final class AddressRange {
   private static final int MAP_FIXED = 0x10;
   private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
   private static final long MAP_FAILED = -1;
+
+  // The JDK's cleaner gets half a second in all to unmap what a collection has found.
+  private static final long FIRST_CLEANER_WAIT_NS = 1_000_000;
+  private static final int MAX_RESERVATION_RETRY_COUNT = 9;
 
   private static final MethodHandle MMAP =
       Libc.findFunction(
@@ -61,7 +66,7 @@ final class AddressRange {
   AddressRange(long length, boolean willBeWritable) {
     this.length = length;
     long reservedLength = length + HUGE_PAGE_LENGTH;
-    long start = mapMemory(0, reservedLength, PROT_NONE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
+    long start = reserveMemory(reservedLength);
     if (start == MAP_FAILED) {
       throw createReservationError(reservedLength);
     }
@@ -136,6 +141,22 @@ final class AddressRange {
           == start;
     } finally {
       Reference.reachabilityFence(segment);
+    }
+  }
+
+  /**
+   * Unreachable ranges may hold the address space, and the heap may need no collection for days.
+   */
+  private static long reserveMemory(long length) {
+    for (int attempt = 0; ; attempt++) {
+      long start = mapMemory(0, length, PROT_NONE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
+      if (start != MAP_FAILED || attempt == MAX_RESERVATION_RETRY_COUNT) {
+        return start;
+      }
+      if (attempt == 0) {
+        System.gc();
+      }
+      LockSupport.parkNanos(FIRST_CLEANER_WAIT_NS << attempt);
     }
   }
 

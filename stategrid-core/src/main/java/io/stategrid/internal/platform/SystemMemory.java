@@ -34,7 +34,10 @@ public final class SystemMemory implements MachineMemory {
   private final UnsafeBuffer text = new UnsafeBuffer(statistics.asByteBuffer());
   private final long hostBytes = readHostBytes();
   private final long containerBytes =
-      ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+      Math.min(
+          ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getTotalMemorySize(),
+          CgroupLimits.readMemoryLimitBytes(Path.of("/proc/self")));
   private long residentBytes;
 
   @Override

@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Adjusts how Linux schedules threads, in ways that need no privilege. */
+/**
+ * Adjusts how Linux schedules threads, in ways that need no privilege. By default, a member sets
+ * nothing that already has its value: systemd's filter {@code ~@resources} kills it for the call.
+ */
 public final class ThreadScheduling {
   /** The name of the thread that runs a member. */
   public static final String AGENT_THREAD_NAME = "stategrid-agent";
@@ -29,6 +32,7 @@ public final class ThreadScheduling {
   /** Below the default of 1.4 to 3 ms, but longer than a duty cycle, which it would interrupt. */
   private static final long SHORT_TIME_SLICE_NS = 1_200_000;
 
+  private static final int PR_GET_SECCOMP = 21;
   private static final int CORE_MASK_LENGTH = 1024;
 
   private ThreadScheduling() {}
@@ -102,7 +106,10 @@ public final class ThreadScheduling {
 
   /** Gives the current thread the cores of the process. */
   static void adoptProcessCores() {
-    setAllowedCores(0, getAllowedCores(getInitialThreadId()));
+    List<Integer> cores = getAllowedCores(getInitialThreadId());
+    if (!cores.equals(getAllowedCores())) {
+      setAllowedCores(0, cores);
+    }
   }
 
   /**
@@ -114,14 +121,9 @@ public final class ThreadScheduling {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
       long address = attributes.address();
-      if (libc.invoke(
-                  Libc.SystemCall.SCHED_GETATTR,
-                  getInitialThreadId(),
-                  address,
-                  ATTRIBUTES_LENGTH,
-                  0,
-                  0)
-              != 0
+      MemorySegment ownAttributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
+      if (!tryReadAttributes(libc, getInitialThreadId(), attributes)
+          || (tryReadAttributes(libc, 0, ownAttributes) && attributes.mismatch(ownAttributes) < 0)
           || libc.invoke(Libc.SystemCall.SCHED_SETATTR, 0, address, 0, 0, 0) == 0) {
         return true;
       }
@@ -134,18 +136,30 @@ public final class ThreadScheduling {
 
   /**
    * Asks for a short time slice, which lets the thread preempt busy threads when it wakes. Its
-   * share of the processor does not change. Kernels before 6.12 ignore the request.
+   * share of the processor does not change. Kernels before 6.12 ignore the request. Under a seccomp
+   * filter it is omitted: nothing tells whether that would kill the process for it.
    */
   public static void requestShortTimeSlice() {
     Libc libc = new Libc();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
       long address = attributes.address();
-      if (libc.invoke(Libc.SystemCall.SCHED_GETATTR, 0, address, ATTRIBUTES_LENGTH, 0, 0) == 0
+      if (!hasSeccompFilter()
+          && tryReadAttributes(libc, 0, attributes)
           && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_TIME_SLICE_NS);
         libc.invoke(Libc.SystemCall.SCHED_SETATTR, 0, address, 0, 0, 0);
       }
     }
+  }
+
+  private static boolean tryReadAttributes(Libc libc, int threadId, MemorySegment attributes) {
+    long address = attributes.address();
+    return libc.invoke(Libc.SystemCall.SCHED_GETATTR, threadId, address, ATTRIBUTES_LENGTH, 0, 0)
+        == 0;
+  }
+
+  private static boolean hasSeccompFilter() {
+    return new Libc().invoke(Libc.SystemCall.PRCTL, PR_GET_SECCOMP, 0, 0, 0, 0) > 0;
   }
 }

@@ -82,6 +82,11 @@ final class Counters {
   static void runJvm(Class<?> mainClass, Path directory, String jvmOption) throws Exception {
     ProcessBuilder builder = TestProcesses.createJvm(mainClass, directory);
     builder.command().add(1, jvmOption);
+    runProcess(builder);
+  }
+
+  /** Runs a process, and asserts that it succeeds. */
+  static void runProcess(ProcessBuilder builder) throws Exception {
     Process process = builder.start();
     try {
       assertEquals(0, process.waitFor());

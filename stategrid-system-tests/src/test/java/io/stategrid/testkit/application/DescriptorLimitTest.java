@@ -1,7 +1,5 @@
 package io.stategrid.testkit.application;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import io.stategrid.GridConfig;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.testkit.cluster.TestProcesses;
@@ -22,12 +20,7 @@ final class DescriptorLimitTest {
       throws Exception {
     ProcessBuilder builder = TestProcesses.createJvm(DescriptorLimitTest.class, directory);
     builder.command().addAll(0, List.of("sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"));
-    Process process = builder.start();
-    try {
-      assertEquals(0, process.waitFor());
-    } finally {
-      process.destroyForcibly().waitFor();
-    }
+    Counters.runProcess(builder);
   }
 
   static void main(String[] arguments) throws IOException {

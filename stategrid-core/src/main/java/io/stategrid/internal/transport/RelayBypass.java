@@ -77,8 +77,9 @@ final class RelayBypass {
     }
   }
 
+  /** This member's layout can differ from its relay's, whose broadcasts it would replace. */
   private boolean isAllowed() {
-    return isRequested && election.hasRelayOnlyDirectRoutes();
+    return isRequested && router.rowHosts.isEmpty() && election.hasRelayOnlyDirectRoutes();
   }
 
   private boolean hasAllReplies() {

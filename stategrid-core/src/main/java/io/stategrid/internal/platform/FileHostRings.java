@@ -131,8 +131,9 @@ public final class FileHostRings implements HostRings {
     unmapRing(memberId);
     try {
       directory.removeIfUnlocked(directory.getRingFile(memberId));
+      directory.removeUnlockedCopies(); // No sibling may have that member's copy open.
     } catch (IOException cause) {
-      LOGGER.log(Level.WARNING, "cannot remove " + directory.getRingFile(memberId), cause);
+      LOGGER.log(Level.WARNING, "cannot remove the files of memberId=" + memberId, cause);
     }
   }
 

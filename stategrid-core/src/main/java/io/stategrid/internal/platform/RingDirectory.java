@@ -107,8 +107,17 @@ final class RingDirectory {
     }
   }
 
+  /** Removes the copies in this directory that no live process has open. */
+  void removeUnlockedCopies() throws IOException {
+    removeUnlockedFiles(directory, "*.copy");
+  }
+
   private void removeUnlockedFiles(Path hostDirectory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(hostDirectory, "*.{ring,copy}")) {
+    removeUnlockedFiles(hostDirectory, "*.{ring,copy}");
+  }
+
+  private void removeUnlockedFiles(Path hostDirectory, String glob) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(hostDirectory, glob)) {
       for (Path file : files) {
         removeIfUnlocked(file);
       }

@@ -84,6 +84,19 @@ class FileHostRingsTest {
   }
 
   @Test
+  void removesCopyOfRemovedMemberThatNobodyHasOpen() throws IOException {
+    try (HostRings live = openRings("a")) {
+      live.createRing(1);
+      Path copyFile =
+          Files.createFile(directory.resolve(CLUSTER_DIRECTORY + "/a/0000000000000002.copy"));
+
+      live.closeRing(2);
+
+      assertFalse(Files.exists(copyFile));
+    }
+  }
+
+  @Test
   void hostNameCannotLeaveTheDirectory() {
     try (HostRings rings = openRings("../x")) {
       rings.createRing(1);

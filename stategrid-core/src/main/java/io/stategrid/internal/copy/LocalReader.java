@@ -258,8 +258,13 @@ public final class LocalReader {
   /** Returns a partition of the current copy, or null while it is not readable. */
   public @Nullable PartitionView openView(int partitionId) {
     Installation installed = installation;
-    long viewId = installed == null ? 0 : installed.copy.getViewId(partitionId);
-    return installed == null || viewId == 0 ? null : new View(installed, partitionId, viewId);
+    if (installed == null) {
+      return null;
+    }
+    // A scan or a version wait may be all that needs this copy.
+    reportStall(installed.copy, clock.getTimeNs());
+    long viewId = installed.copy.getViewId(partitionId);
+    return viewId == 0 ? null : new View(installed, partitionId, viewId);
   }
 
   /**
@@ -454,7 +459,7 @@ public final class LocalReader {
     @Override
     public long getReleasedTimeNs() {
       long nowNs = clock.getTimeNs();
-      reportStall(copy, nowNs); // A scan or a version wait may be all that needs this copy.
+      reportStall(copy, nowNs);
       long lowNs = copy.getLowNs(partitionId, viewId, nowNs);
       return Math.min(lowNs, copy.getClosedTimestampNs(partitionId));
     }

@@ -15,6 +15,7 @@ import io.stategrid.Outcome;
 import io.stategrid.PartitionInfo;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.VersionToken;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -244,6 +245,25 @@ class HostCopyTest {
     assertEquals(standby, getWriter());
     assertEquals(importCount, getStatistic(standby, "copy_imports"));
     assertEquals(2, host.getMappingCount());
+  }
+
+  @Test
+  void versionWaitMakesStandbyTakeOver() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    getWriter().pause(1000 * MILLISECOND_NS);
+    long startNs = grid.cluster.getScheduler().getNowNs();
+    long version =
+        grid.cluster
+            .awaitResult(grid.submit(grid.getPrimary(), CounterCluster.Ending.RETURN))
+            .version();
+    VersionToken token = new VersionToken(KEY, version);
+
+    grid.cluster.runUntil(
+        reader.getNode().getListenerAgent().startVersionWait(token)::isVisible, TIMEOUT);
+
+    long waitMs = (grid.cluster.getScheduler().getNowNs() - startNs) / MILLISECOND_NS;
+    assertTrue(waitMs < 100, "waitMs=" + waitMs);
   }
 
   @Test

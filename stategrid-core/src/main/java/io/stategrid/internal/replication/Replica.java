@@ -185,10 +185,10 @@ public final class Replica implements LogSink {
           .state()
           .addEntries(entries.getBuffer(), entries.getOffset(), entries.getLength(), applier);
       loadingContent.log().append(entries.getBuffer(), entries.getOffset(), entries.getLength());
-      if (patch != null) {
-        ReplicaPatch.collectKeys(entries, true, patch.deletedKeys());
-      } else {
+      if (patch == null) {
         replayedDeletes.addEntries(entries);
+      } else if (!hasTooManyDeletes(patch)) {
+        ReplicaPatch.collectKeys(entries, true, patch.deletedKeys());
       }
       return;
     }
@@ -224,8 +224,9 @@ public final class Replica implements LogSink {
   @Override
   public boolean canCompleteSnapshot() {
     return patch == null
-        || ReplicaPatch.coversExpiredRows(
-            patch.tail(), getState().getRows(), getNewestContent().state().getRows(), expiry);
+        || (!hasTooManyDeletes(patch)
+            && ReplicaPatch.coversExpiredRows(
+                patch.tail(), getState().getRows(), getNewestContent().state().getRows(), expiry));
   }
 
   @Override
@@ -271,6 +272,10 @@ public final class Replica implements LogSink {
     loadingContent = null;
     replayedDeletes.clear();
     patch = null;
+  }
+
+  private static boolean hasTooManyDeletes(Patch patch) {
+    return patch.deletedKeys().getLength() > ReplicaPatch.MAX_DELETED_KEYS_LENGTH;
   }
 
   private void storeRange(LogRange entries) {

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * replayed over it, it has every row in which the two replicas differ.
  */
 final class ReplicaPatch {
+  /**
+   * A patch keeps the replayed deletes on the heap, at ten times this length, and applies them in
+   * one duty cycle. With more, a whole snapshot replaces it.
+   */
+  static final int MAX_DELETED_KEYS_LENGTH = 1 << 20;
+
   private ReplicaPatch() {}
 
   /**

@@ -151,6 +151,22 @@ class ReplicaStateTest {
     assertEquals(isSufficient, target.canCompleteSnapshot());
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, true", "1000, false"})
+  void patchIsRefusedInsteadOfKeepingManyDeletes(int entryCount, boolean isSufficient) {
+    Replica source = createReplica();
+    Replica target = createReplica();
+    appendRandomEntries(1, 10, new SplittableRandom(1), source, target);
+    appendDeletes(target, 1, 0);
+    for (int index = 0; index < entryCount; index++) {
+      appendDeletes(source, 2, index * 100L);
+    }
+
+    loadPatch(source, target, target.findConflictingTail(1, 10), () -> {});
+
+    assertEquals(isSufficient, target.canCompleteSnapshot());
+  }
+
   @Test
   void keepsExactlyTheResultsThatTheCallerStillAwaits() {
     ReplicaState state = new ReplicaState(0, memory);
@@ -249,6 +265,22 @@ class ReplicaStateTest {
     UnsafeBuffer entry = new UnsafeBuffer(new byte[256]);
     LogEntry.begin(entry, epoch, 0, 0, 0, SystemRows.ROUTING_KEY);
     int length = RowRecord.encode(mark, entry, LogEntry.HEADER_LENGTH);
+    LogEntry.finish(entry, EntryKind.MAINTENANCE, 0, length);
+    replica.append(entry, 0, length);
+  }
+
+  /** Appends one entry that deletes the 100 rows from {@code firstKey} on. */
+  private static void appendDeletes(Replica replica, int epoch, long firstKey) {
+    RowData row = new RowData();
+    row.setTableId(TABLE_ID);
+    UnsafeBuffer entry = new UnsafeBuffer(new byte[4096]);
+    LogEntry.begin(entry, epoch, 0, 0, 0, 1);
+    int length = LogEntry.HEADER_LENGTH;
+    for (long key = firstKey; key < firstKey + 100; key++) {
+      row.setKey(key);
+      row.setAbsent();
+      length = RowRecord.encode(row, entry, length);
+    }
     LogEntry.finish(entry, EntryKind.MAINTENANCE, 0, length);
     replica.append(entry, 0, length);
   }

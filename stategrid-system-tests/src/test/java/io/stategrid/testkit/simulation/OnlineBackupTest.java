@@ -24,8 +24,8 @@ import io.stategrid.internal.backup.PartitionReader;
 import io.stategrid.internal.backup.Restorer;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.CatalogChange;
-import io.stategrid.internal.cluster.CatalogClient;
 import io.stategrid.internal.cluster.CreationStatus;
+import io.stategrid.internal.node.JoinProgress;
 import io.stategrid.internal.node.Node;
 import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.protocol.TableFilter;
@@ -146,6 +146,23 @@ class OnlineBackupTest {
       assertTrue(total >= minTotals[account], "account=" + account + " has total=" + total);
       assertEquals(total, sumCells(account), "account=" + account);
     }
+  }
+
+  @Test
+  void restoredRowsAreProgressOfWaitingJoin() throws IOException {
+    startSourceCluster(1);
+    fillCells();
+    saveBackup();
+    createTargetCluster(1, 7);
+    cluster.runFor(Duration.ofSeconds(2));
+    JoinProgress progress = new JoinProgress(cluster.getProcesses().getFirst().getNode());
+    progress.pollProgress();
+    cluster.runFor(Duration.ofMillis(100));
+    assertFalse(progress.pollProgress());
+
+    restoreBackup(1);
+
+    assertTrue(progress.pollProgress());
   }
 
   /** The entries that were requested with the last chunk arrive while the rows are being read. */
@@ -427,16 +444,7 @@ class OnlineBackupTest {
 
   private void openCluster() {
     assertTrue(operator.getNode().isRestoring());
-    try (SimulatedInit command = new SimulatedInit(cluster)) {
-      CatalogClient client =
-          new CatalogClient(
-              command.getTransport(),
-              cluster.getProcesses().stream().map(SimulatedProcess::getAddress).toList(),
-              CatalogChange.endRestore(1),
-              1);
-      cluster.runUntil(
-          () -> client.pollCatalog(cluster.getScheduler().getNowNs()) != null, TIMEOUT);
-    }
+    CatalogChanges.applyChange(cluster, CatalogChange.endRestore(1));
     cluster.runUntil(() -> !operator.getNode().isRestoring(), TIMEOUT);
   }
 

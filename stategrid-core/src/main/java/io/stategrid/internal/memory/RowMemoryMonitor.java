@@ -64,6 +64,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   private long reservedBytes;
   private long nextSampleNs;
   private boolean isOwner = true;
+  private boolean hasAssignment = true;
   private Usage usage = Usage.NORMAL;
   private int remainingAnnouncementCount;
   private long nextAnnouncementNs;
@@ -78,9 +79,13 @@ public final class RowMemoryMonitor implements ProblemSource {
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
   }
 
-  /** Takes the members of this host from {@code state}. An owner holds replicas, or is about to. */
-  public void onClusterState(ClusterState state, boolean isOwner) {
+  /**
+   * Takes the members of this host from {@code state}. An owner holds replicas, or is about to.
+   * Those of an owner without an assignment get no updates, so they are no reason to reject any.
+   */
+  public void onClusterState(ClusterState state, boolean isOwner, boolean hasAssignment) {
     this.isOwner = isOwner;
+    this.hasAssignment = hasAssignment;
     hostShare.onClusterState(state);
   }
 
@@ -227,7 +232,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   }
 
   private boolean isRejectingGrowth() {
-    return isOwner && usage == Usage.FULL;
+    return hasAssignment && usage == Usage.FULL;
   }
 
   private MemberProblem createProblem() {
@@ -238,10 +243,12 @@ public final class RowMemoryMonitor implements ProblemSource {
               + ", so updates that add rows or bytes are rejected. "
               + describeRemedy());
     }
-    String consequence =
-        isOwner
-            ? "; at the limit, updates that add rows or bytes are rejected. "
-            : "; at 1.5 times the limit, this member stops if it has to write a copy. ";
+    String consequence = "; at 1.5 times the limit, this member stops if it has to write a copy. ";
+    if (hasAssignment) {
+      consequence = "; at the limit, updates that add rows or bytes are rejected. ";
+    } else if (isOwner) {
+      consequence = ", which includes the replicas that it keeps from an earlier assignment. ";
+    }
     return MemberProblem.createWarning(
         Kind.ROW_MEMORY_FULL, describeUsage() + consequence + describeRemedy());
   }

@@ -348,6 +348,10 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return declarations.getCatalog().getRestoreId() != 0;
   }
 
+  int getPartitionCount() {
+    return context.getConfig().getPartitionCount();
+  }
+
   public LocalReader getLocalReader() {
     return localReader;
   }
@@ -381,7 +385,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       mayRunProcessors = true;
       firstAssignmentListener.run();
     }
-    rowMemoryMonitor.onClusterState(state, partitions.isOwner());
+    rowMemoryMonitor.onClusterState(state, partitions.isOwner(), partitions.hasAssignment());
     hostCopy.onClusterState(state, cluster.getClusterId(), partitions.hasAssignment());
     updates.onClusterState(state);
     dutyCycle.onClusterState();

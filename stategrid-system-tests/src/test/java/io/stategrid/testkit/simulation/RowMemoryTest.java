@@ -72,6 +72,24 @@ class RowMemoryTest {
   }
 
   @Test
+  void keptReplicasOfFormerOwnerRejectNoInserts() {
+    SimulatedProcess former = startHosts(3, 100 * MIB);
+    for (long key = 0; key < 400; key++) {
+      assertEquals(Outcome.APPLIED, put(UNCOPIED, key, ROW_LENGTH).outcome());
+    }
+    former.leave();
+    cluster.runUntil(() -> !former.isRunning(), TIMEOUT);
+    ownershipByProcess.put(former, false);
+    limitsByProcess.put(former, MIB);
+
+    cluster.startAll();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertTrue(getStatistic(former, "row_memory_bytes") > MIB, "it has kept no replicas");
+    assertEquals(Outcome.APPLIED, put(COPIED, 1, 100).outcome());
+  }
+
+  @Test
   void rejectsGrowthAtLimitOfSmallestOwnerAndAcceptsEverythingElse() {
     SimulatedProcess smallest = startHosts(3, MIB);
     int rowCount = 0;

@@ -194,6 +194,12 @@ public interface Grid extends AutoCloseable {
    */
   boolean compareAndSetClusterValue(String name, long expectedValue, long newValue);
 
+  /**
+   * Returns the {@link ProcessorContext#getLossEpoch} as this member last learned it. It neither
+   * waits nor allocates.
+   */
+  long getLossEpoch();
+
   /** Returns the members and partitions as this member last learned them. */
   ClusterStatus getClusterStatus();
 

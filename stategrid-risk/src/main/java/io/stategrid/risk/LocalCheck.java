@@ -292,6 +292,7 @@ final class LocalCheck {
             || !fitsParents
             || rows.totals.computeHeadroom() < 0
             || rows.head.getLong(HierarchyRows.LOSS_EPOCH) != owner.lossEpoch()
+            || grid.getLossEpoch() != owner.lossEpoch()
         ? RiskStatus.OWNER_REQUIRED
         : RiskStatus.APPLIED;
   }

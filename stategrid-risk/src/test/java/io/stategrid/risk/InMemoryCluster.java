@@ -69,6 +69,10 @@ final class InMemoryCluster {
         });
   }
 
+  synchronized void advanceTime(Duration duration) {
+    timeMs += duration.toMillis();
+  }
+
   synchronized Backup createBackup() {
     Map<Long, Runnable> actions = new HashMap<>();
     booksByKey.forEach((key, book) -> actions.put(key, book.createBackup()));
@@ -98,6 +102,7 @@ final class InMemoryCluster {
       case "getConfig" -> CONFIG;
       case "getTermination" -> new CompletableFuture<>();
       case "getPartitionId" -> getPartitionId((long) arguments[0]);
+      case "getLossEpoch" -> lossEpoch;
       case "getClusterStatus" ->
           new ClusterStatus(
               1,

@@ -99,6 +99,7 @@ final class SimulatedCaller {
                 case "getConfig" -> config;
                 case "getTermination" -> new CompletableFuture<>();
                 case "getPartitionId" -> process.getClient().getPartitionId((long) arguments[0]);
+                case "getLossEpoch" -> process.getNode().getLossEpoch();
                 // These do not block, and their callers may hold a monitor.
                 case "tryRead" ->
                     process.getClient().tryRead((long) arguments[0], (Row<?>[]) arguments[1]);

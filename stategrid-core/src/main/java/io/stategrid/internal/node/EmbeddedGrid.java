@@ -358,6 +358,11 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
   }
 
   @Override
+  public long getLossEpoch() {
+    return node.getLossEpoch();
+  }
+
+  @Override
   public ClusterStatus getClusterStatus() {
     return node.getClusterAgent().getStatus();
   }

@@ -85,6 +85,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final StartupLog startupLog;
   private boolean isAdmitted;
   private volatile boolean mayRunProcessors;
+  private volatile long lossEpoch;
   private Runnable firstAssignmentListener = () -> {};
   private volatile @Nullable GridException handoverFailure;
 
@@ -368,8 +369,14 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return Partitioner.getPartitionId(routingKey, partitionCount);
   }
 
+  /** Thread-safe. */
+  public long getLossEpoch() {
+    return lossEpoch;
+  }
+
   @Override
   public void onClusterState(ClusterState state) {
+    lossEpoch = state.lossEpoch();
     Member self = state.findMember(memberId);
     isAdmitted = self != null && self.hasCallerId();
     if (isAdmitted) {

@@ -293,6 +293,10 @@ public final class ClusterAgent {
     return channel.getClusterId();
   }
 
+  public History getHistory() {
+    return new History(view);
+  }
+
   /** Starts to hand over this member's replicas and voter role. */
   public void requestLeave() {
     isLeaveRequested = true;

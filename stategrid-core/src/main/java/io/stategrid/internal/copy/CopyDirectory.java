@@ -1,6 +1,7 @@
 package io.stategrid.internal.copy;
 
 import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.History;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.CopyMemory;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Members share a copy if they have the same key: the cluster id, the partition count, {@code
  * copied_tables} and the layout. A copy counts only if its writer has been seen running as a member
- * of this cluster. A file that an earlier run has left may hold another history under the same
- * epochs, for example after a restore.
+ * of this cluster, with a state of this member's history. After a restore, a file of an earlier
+ * run, or of a member that has outlived it, may hold other rows under the same epochs.
  */
 final class CopyDirectory {
   /** The directory is listed at doubling intervals between these, from when a copy is expected. */
@@ -38,6 +39,7 @@ final class CopyDirectory {
   private final LongHashSet closedIds = new LongHashSet();
 
   private final WriterTimeout writerTimeout = new WriterTimeout();
+  private @Nullable History history;
   private long key;
   private long expectedWriterId;
   private long discoveryIntervalNs;
@@ -55,6 +57,16 @@ final class CopyDirectory {
     if (key == 0) {
       long hash = mixBits(mixBits(clusterId + CopyLayout.VERSION) + layout.getPartitionCount());
       key = mixBits(hash + context.getTableFilter().computeFingerprint()) | 1;
+    }
+  }
+
+  /** Shows the latest state of {@code newHistory} in the copies of this member. */
+  void setHistory(History newHistory) {
+    history = newHistory;
+    for (KnownCopy known : copies) {
+      if (known.memory != null) {
+        writeHistory(known.memory);
+      }
     }
   }
 
@@ -111,7 +123,7 @@ final class CopyDirectory {
         writerTimeout.recordExpiry();
       }
       if (!known.isTrusted && !known.hasEnded() && state != null) {
-        known.isTrusted = state.findMember(known.writerId) != null;
+        known.isTrusted = state.findMember(known.writerId) != null && isInHistory(known.copy);
       }
     }
   }
@@ -139,6 +151,7 @@ final class CopyDirectory {
     copies.add(known);
     memory.setControlWord(CopyLayout.WRITER_ID, context.getMemberId());
     memory.setControlWord(CopyLayout.TERM, term);
+    writeHistory(memory);
     return known;
   }
 
@@ -206,6 +219,20 @@ final class CopyDirectory {
   void close() {
     CloseHelper.closeAll(copies.stream().<AutoCloseable>map(known -> known::close).toList());
     copies.clear();
+  }
+
+  private void writeHistory(CopyMemory memory) {
+    if (history != null) {
+      memory.setControlWord(CopyLayout.STATE_VERSION, history.getVersion());
+      memory.setControlWord(CopyLayout.STATE_TERM_ID, history.getTermId());
+    }
+  }
+
+  private boolean isInHistory(MappedCopy copy) {
+    return history != null
+        && history.includesState(
+            copy.getHeaderWord(CopyLayout.STATE_TERM_ID),
+            copy.getHeaderWord(CopyLayout.STATE_VERSION));
   }
 
   /** Returns whether {@code known} is trusted, and no copy of a higher rank has more partitions. */

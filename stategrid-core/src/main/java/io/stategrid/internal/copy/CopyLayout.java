@@ -7,7 +7,7 @@ import org.agrona.BitUtil;
  * The control area of a copy's mapping. Every field is a long that only the writer stores.
  *
  * <pre>
- * header     changes when a role or an epoch does
+ * header     changes when a role, an epoch or the cluster state does
  * heartbeat  changes in each duty cycle of the writer; a read that succeeds never loads it
  * closed     one word for each partition; dense, because each tick invalidates all of it
  * views      one cache line for each partition, with all else that a read needs; rarely changes
@@ -18,7 +18,7 @@ import org.agrona.BitUtil;
  */
 final class CopyLayout {
   /** Is part of each mapping's key, so that builds with different layouts share no copy. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   // The header. The key is stored last.
   static final int KEY = 0;
@@ -29,6 +29,10 @@ final class CopyLayout {
   static final int IS_HANDING_OVER = 40;
   static final int EPOCH_CHANGE_COUNT = 48;
   static final int IS_CATCHING_UP = 56;
+
+  // The writer's committed cluster state.
+  static final int STATE_TERM_ID = 64;
+  static final int STATE_VERSION = 72;
 
   // The heartbeat.
   static final int HEARTBEAT_DEADLINE = 128;

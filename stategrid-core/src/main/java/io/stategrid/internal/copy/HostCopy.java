@@ -4,6 +4,7 @@ import io.stategrid.ClusterStatus;
 import io.stategrid.LocalCopy;
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.cluster.ClusterState;
+import io.stategrid.internal.cluster.History;
 import io.stategrid.internal.memory.CopyUsage;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.SharedMemoryException;
@@ -88,7 +89,9 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   }
 
   /** Takes a committed state. {@code isOwner} says that this member holds replicas. */
-  public void onClusterState(ClusterState newState, long clusterId, boolean isOwner) {
+  public void onClusterState(
+      ClusterState newState, long clusterId, History history, boolean isOwner) {
+    directory.setHistory(history);
     primaries.onClusterState(newState);
     if (writer != null) {
       writer.onClusterState(newState);

@@ -31,7 +31,7 @@ final class KnownCopy {
   boolean isCatchingUp;
   private long state;
 
-  /** The writer was running while it was in this member's cluster state. */
+  /** The writer was running while it was in this member's cluster state and history. */
   boolean isTrusted;
 
   private long heartbeatDeadlineNs;

@@ -393,7 +393,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
       firstAssignmentListener.run();
     }
     rowMemoryMonitor.onClusterState(state, partitions.isOwner(), partitions.hasAssignment());
-    hostCopy.onClusterState(state, cluster.getClusterId(), partitions.hasAssignment());
+    hostCopy.onClusterState(
+        state, cluster.getClusterId(), cluster.getHistory(), partitions.hasAssignment());
     updates.onClusterState(state);
     dutyCycle.onClusterState();
   }

@@ -73,6 +73,35 @@ class RestoreDetectionTest {
     }
   }
 
+  @CartesianTest
+  void restoredOwnerServesNoRowOfSiblingFromDiscardedHistory(
+      @Values(ints = {0, 2}) int failoverCount) {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      SimulatedProcess client = startClient(grid);
+      SimulatedProcess sibling = startClient(grid, servers.getFirst().getHost().addProcess());
+      grid.assertIncrementReturns(client, 1);
+      var backups = copyDisks(grid, servers);
+      for (int count = 0; count < failoverCount; count++) {
+        grid.getPrimary().pause(500_000_000);
+        grid.cluster.runFor(Duration.ofSeconds(1));
+      }
+      grid.assertIncrementReturns(client, 2);
+      grid.cluster.runFor(BACKUP_AGE);
+      sibling.pause(3_000_000_000L);
+      servers.forEach(SimulatedProcess::kill);
+      startOnBackups(grid, backups, Duration.ZERO);
+      grid.cluster.runUntil(() -> !client.isRunning() && !sibling.isRunning(), TIMEOUT);
+
+      grid.acceptLoss(servers);
+
+      grid.assertEveryCopyHolds(1);
+      grid.assertIncrementReturns(servers.getLast(), 2);
+      grid.assertIncrementReturns(servers.getLast(), 3);
+      grid.assertEveryCopyHolds(3);
+    }
+  }
+
   @Test
   void restoredOwnerWithoutVoteIsNotRefusedAsNewer() {
     try (CounterCluster grid = createCluster(1, 3)) {
@@ -568,7 +597,10 @@ class RestoreDetectionTest {
   }
 
   private SimulatedProcess startClient(CounterCluster grid) {
-    SimulatedProcess client = grid.cluster.addHost(1).getProcesses().getFirst();
+    return startClient(grid, grid.cluster.addHost(1).getProcesses().getFirst());
+  }
+
+  private SimulatedProcess startClient(CounterCluster grid, SimulatedProcess client) {
     ownPartitions = false;
     client.start();
     grid.cluster.runUntil(client::isReady, TIMEOUT);

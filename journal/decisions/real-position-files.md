@@ -30,7 +30,7 @@ and four for quantities: eight would end at 92 billion units, which yen position
 ## Reading without a cluster
 
 A file's meaning can depend on registered terms, but an invalid file should need no cluster, and 2M rows should be parsed once. So it is read alone, with provisional ids, and read again
-only if the cluster has other terms, another currency or a numeric name. Names are registered after validation and before the comparison, so an import that then fails leaves them behind.
+only if the cluster has other terms, another currency or a numeric name. Names are registered once the file has passed its comparison; see [bug 277](../bugs/bug-277-refused-import-suspends-books.md).
 
 ## Measurements
 

@@ -47,7 +47,13 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
      * Needs no claim. {@link LoadResult#differingCount} is the number of seconds, rounded up, by
      * which the cutoff of a partial file precedes the book's.
      */
-    CHECK_PARTIAL_CUTOFF
+    CHECK_PARTIAL_CUTOFF,
+    /**
+     * Needs no claim. {@link LoadResult#differingCount} is 1 if an accepted loss may have removed
+     * the book's cutoff, and {@link LoadResult#createdCount} is 1 if a whole file would give it
+     * one.
+     */
+    CHECK_LOSS
   }
 
   private static final int BATCH_HEADER_LENGTH = 7 * Long.BYTES;
@@ -85,6 +91,10 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
 
   public static BookLoad endInitialization() {
     return encodeValues(Kind.END_INITIALIZATION);
+  }
+
+  public static BookLoad checkLoss() {
+    return encodeValues(Kind.CHECK_LOSS);
   }
 
   public static BookLoad checkPartialCutoff(long cutoffMs) {

@@ -65,6 +65,11 @@ record ImportCutoff(
         && initializeBook(context, cutoff, context.getWallTimeMs());
   }
 
+  /** Returns whether the book is new, and has no cutoff of its own. */
+  static boolean needsCutoff(ProcessorContext context) {
+    return !context.getRow(TABLE, KEY).exists() && isNewBook(context);
+  }
+
   /** Returns the cutoff of a batch that belongs to no import, and gives it to a new book. */
   static AssumedCutoff beginBatch(ProcessorContext context, boolean hasQuantity, boolean isFull) {
     long nowMs = context.getWallTimeMs();

@@ -75,6 +75,13 @@ final class ImportFence {
   static void loadBook(
       ProcessorContext context, Value<BookLoad> arguments, Value<LoadResult> result) {
     BookLoad load = arguments.get();
+    if (load.kind() == BookLoad.Kind.CHECK_LOSS) {
+      if (LossConfirmation.mayHaveLostUpdates(context)) {
+        result.setInt(LoadResult.DIFFERING_COUNT, 1);
+        result.setInt(LoadResult.CREATED_COUNT, ImportCutoff.needsCutoff(context) ? 1 : 0);
+      }
+      return;
+    }
     if (isCheck(load)) {
       result.setInt(LoadResult.DIFFERING_COUNT, countDifferences(context, load));
       return;
@@ -125,7 +132,7 @@ final class ImportFence {
             LoadResult.DIFFERING_COUNT,
             BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
-      case CHECK_CUTOFF, CHECK_PARTIAL_CUTOFF, COMPARE_QUANTITIES -> {}
+      case CHECK_LOSS, CHECK_CUTOFF, CHECK_PARTIAL_CUTOFF, COMPARE_QUANTITIES -> {}
       case INITIALIZE_CUTOFF -> {
         if (ImportCutoff.initializeBook(
             context, load.decodeInitialCutoff(), isInitializing(context))) {
@@ -179,6 +186,7 @@ final class ImportFence {
       case CREATE_BOOK,
           RESTORE_BOOK,
           SET_HALTED,
+          CHECK_LOSS,
           CHECK_CUTOFF,
           CHECK_PARTIAL_CUTOFF,
           COMPARE_QUANTITIES ->

@@ -53,11 +53,20 @@ record LossConfirmation(long lossEpoch) {
 
   /** Until the loss is confirmed for new books, a book's first limit may replace a lost one. */
   static void initializeBook(ProcessorContext context) {
-    if (isPending(context)
-        && context.getClusterValue(VALUE_NAME) == context.getLossEpoch()
-        && !context.getRow(TABLE, KEY).exists()) {
+    if (isPending(context) && isConfirmedAsNew(context)) {
       confirmLoss(context);
     }
+  }
+
+  /** Works as {@link #isPending}, but is false for a book that its first limit will confirm. */
+  static boolean mayHaveLostUpdates(ProcessorContext context) {
+    return isPending(context)
+        && (BookRows.getLimitRow(context).exists() || !isConfirmedAsNew(context));
+  }
+
+  private static boolean isConfirmedAsNew(ProcessorContext context) {
+    return context.getClusterValue(VALUE_NAME) == context.getLossEpoch()
+        && !context.getRow(TABLE, KEY).exists();
   }
 
   private static void markLostBook(

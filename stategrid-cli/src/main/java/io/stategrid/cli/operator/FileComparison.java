@@ -73,6 +73,7 @@ final class FileComparison {
   private final Set<String> expiredCurrencies = new TreeSet<>();
   private final Set<Long> booksWithExpiredRates = new TreeSet<>();
   private final List<Long> controlledBooks = new ArrayList<>();
+  private final Set<Long> booksWithNewQuantities = new HashSet<>();
   private long openOrderCount;
   private long missingPositionCount;
   private long differenceCount;
@@ -216,6 +217,11 @@ final class FileComparison {
     return controlledBooks;
   }
 
+  /** Returns whether the load creates a position of {@code book} that is not flat. */
+  boolean hasNewQuantity(long book) {
+    return booksWithNewQuantities.contains(book);
+  }
+
   void printResult(PrintWriter output) {
     if (differenceCount > 0) {
       output.printf("%d values in the cluster differ from the file:%n", differenceCount);
@@ -354,6 +360,9 @@ final class FileComparison {
           || position.markOnly()
           || (options.keepsFills() && position.markSequence() != 0)) {
         missingPositionCount++;
+        if (book.getQuantity(index) != 0) {
+          booksWithNewQuantities.add(book.getId());
+        }
       } else {
         comparePosition(book, index, position);
       }

@@ -7,7 +7,6 @@ import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.ControlTotals;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionFormat;
-import io.stategrid.cli.csv.TimeParser;
 import io.stategrid.internal.config.SettingParser;
 import io.stategrid.risk.AssumedCutoff;
 import io.stategrid.risk.BookLoad;
@@ -23,15 +22,12 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +49,18 @@ public final class ImportCommand extends ClusterCommand {
     KEEP,
     FLATTEN
   }
+
+  /** An import that has passed every check. {@code positionBooks} get the file's quantities. */
+  private record Plan(
+      String name,
+      PositionFile file,
+      List<Book> positionBooks,
+      ImportRun run,
+      ImportStep.Result claim,
+      FileComparison.Options options,
+      FileComparison comparison,
+      ControlComparison controls,
+      long cutoffMs) {}
 
   @Parameters(
       paramLabel = "FILE",
@@ -129,28 +137,21 @@ public final class ImportCommand extends ClusterCommand {
       description = "The expected sum of the books' limits.")
   @Nullable BigDecimal totalLimit;
 
-  /** Some file systems and copy tools truncate a modification time to seconds. */
-  private static final Duration FILE_TIME_PRECISION = Duration.ofSeconds(1);
-
-  private Instant startTime;
-  private Instant fileTime;
-  private Instant asOf;
   private @Nullable ControlFile controlFile;
-  private Duration executionRetention;
+  private FileCutoff cutoff;
   private OmittedBooks omittedBooks;
   private List<Long> booksHaltedByCutoff = List.of();
   private String printedSummary = "";
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
-    asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
-    startTime = hasExplicitCutoff() ? Instant.now() : asOf;
+    cutoff = new FileCutoff(asOfText, assumesFillsLogged);
     omittedBooks = SettingParser.parseEnum("--omitted-books", omittedBooksText, OmittedBooks.class);
     ImportSource source;
     try (var _ = startStep("Reading " + path)) {
       source = new ImportSource(path, format, file -> checkFile(file, output));
     }
-    fileTime = Files.getLastModifiedTime(path).toInstant();
+    cutoff.setFileTime(Files.getLastModifiedTime(path).toInstant());
     MarkTimeFile markTimes = MarkTimeFile.readFile(path);
     controlFile = ControlFile.findFile(path);
     if (controlFile != null && !controlFile.matchesFile(path)) {
@@ -166,12 +167,12 @@ public final class ImportCommand extends ClusterCommand {
     String importName = Objects.requireNonNullElse(name, String.valueOf(path.getFileName()));
     try (ClusterConnection connection = openConnection()) {
       try {
-        executionRetention = connection.fetchRetention(RiskModel.EXECUTION_LOG_NAME);
+        cutoff.setExecutionRetention(connection.fetchRetention(RiskModel.EXECUTION_LOG_NAME));
       } catch (GridException e) {
         source.checkValidity();
         throw e;
       }
-      checkCutoffAge("Nothing was loaded");
+      cutoff.checkAge("Nothing was loaded");
       Grid grid;
       PositionFile file;
       try (var _ = startStep("Reading the cluster's books")) {
@@ -197,19 +198,6 @@ public final class ImportCommand extends ClusterCommand {
         Stream.concat(tables, Registry.PADDED_NAME_TABLES.stream())
             .distinct()
             .toArray(Table<?>[]::new));
-  }
-
-  private boolean hasExplicitCutoff() {
-    return asOfText != null && !asOfText.equalsIgnoreCase("now");
-  }
-
-  /** A file cannot include an execution after its last modification or its first import. */
-  private AssumedCutoff assumeCutoff(long firstStartTimeMs) {
-    long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
-    return new AssumedCutoff(
-        Math.clamp(
-            fileTime.plus(FILE_TIME_PRECISION).toEpochMilli(), earliestTimeMs, firstStartTimeMs),
-        firstStartTimeMs);
   }
 
   private FileComparison compareFile(Grid grid, PositionFile file, FileComparison.Options options) {
@@ -248,9 +236,7 @@ public final class ImportCommand extends ClusterCommand {
       String importName,
       PrintWriter output)
       throws InterruptedException {
-    ImportRun run =
-        new ImportRun(
-            file, importName, asOfText == null ? 0 : asOf.toEpochMilli(), startTime.toEpochMilli());
+    ImportRun run = new ImportRun(file, importName, cutoff.getTimeMs(), cutoff.getStartTimeMs());
     ImportStep.Result claim = run.takeStep(grid, ImportStep.Kind.CLAIM);
     // Since its completion, the differences are the day's fills and ticks.
     boolean wasComplete =
@@ -265,18 +251,8 @@ public final class ImportCommand extends ClusterCommand {
               + " includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was"
               + " loaded");
     }
-    boolean resumesCutoff =
-        setsQuantities
-            && !overwrites
-            && claim.isResumed()
-            && asOfText != null
-            && claim.cutoffMs()
-                == (hasExplicitCutoff() ? asOf.toEpochMilli() : claim.startTimeMs());
-    if (resumesCutoff) {
-      asOf = Instant.ofEpochMilli(claim.cutoffMs());
-      checkCutoffAge("Import a newer file with --overwrite");
-    }
-    long cutoffMs = setsQuantities && asOfText != null ? asOf.toEpochMilli() : 0;
+    boolean resumesCutoff = setsQuantities && !overwrites && cutoff.resumeRun(claim);
+    long cutoffMs = setsQuantities ? cutoff.getTimeMs() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
     FileComparison.Options options =
         new FileComparison.Options(
@@ -308,10 +284,19 @@ public final class ImportCommand extends ClusterCommand {
         file.books().stream()
             .filter(book -> setsQuantities && (!isPartial || book.getPositionCount() > 0))
             .toList();
-    if (cutoffMs != 0
-        && !comparison.hasObstacles()
-        && !(checkPartialCutoff(grid, file, positionBooks, output)
-            && checkUnloggedFills(grid, file, options, positionBooks, output))) {
+    PositionFile loadedFile = file;
+    String refusal =
+        comparison.hasObstacles()
+            ? null
+            : cutoff.findRefusal(
+                grid,
+                file,
+                comparison,
+                positionBooks,
+                isPartial,
+                () -> compareFile(grid, loadedFile, options));
+    if (refusal != null) {
+      output.println(refusal);
       comparison.printResult(output);
       output.printf("The import \"%s\" has FAILED, and has loaded nothing.%n", importName);
       return EXIT_NEGATIVE;
@@ -389,47 +374,64 @@ public final class ImportCommand extends ClusterCommand {
         comparison.updateOmittedPositions(compareFile(grid, file, options));
       }
     }
+    return loadFile(
+        connection,
+        new Plan(
+            importName, file, positionBooks, run, claim, options, comparison, controls, cutoffMs),
+        output);
+  }
+
+  private int loadFile(ClusterConnection connection, Plan plan, PrintWriter output)
+      throws InterruptedException {
     // With its copies, this process would receive every row that it loads.
-    grid = connection.joinCluster();
-    AssumedCutoff assumedCutoff = assumeCutoff(claim.startTimeMs());
+    Grid grid = connection.joinCluster();
+    ImportRun run = plan.run();
+    long cutoffMs = plan.cutoffMs();
+    AssumedCutoff assumedCutoff = cutoff.assumeCutoff(plan.claim().startTimeMs());
     List<Book> newBooks =
         cutoffMs == 0 && !isPartial
-            ? initializeBooks(grid, run, positionBooks, assumedCutoff, output)
+            ? initializeBooks(grid, run, plan.positionBooks(), assumedCutoff, output)
             : List.of();
     boolean isLoaded =
-        new PositionLoader(grid, file, comparison, run, output)
+        new PositionLoader(grid, plan.file(), plan.comparison(), run, output)
             .loadBooks(
-                overwrites,
-                claim.elapsedSeconds(),
+                plan.options().overwrites(),
+                plan.claim().elapsedSeconds(),
                 cutoffMs,
                 assumedCutoff,
-                Math.min(fileTime.toEpochMilli(), claim.startTimeMs()));
+                Math.min(cutoff.getFileTimeMs(), plan.claim().startTimeMs()));
     if (cutoffMs != 0) {
       // Every quantity is replaced, even if another value has changed meanwhile.
-      endReplacement(grid, run, positionBooks, output);
+      endReplacement(grid, run, plan.positionBooks(), output);
     }
     if (!isLoaded) {
       FileComparison.compareFile(
               connection.joinCluster(StoredBooks.TABLES),
-              file,
+              plan.file(),
               new FileComparison.Options(
-                  isPartial, true, dropsHistory, false, false, wasComplete, cutoffMs != 0))
+                  isPartial,
+                  true,
+                  dropsHistory,
+                  false,
+                  false,
+                  plan.options().wasComplete(),
+                  cutoffMs != 0))
           .printResult(output);
       output.printf(
           "The import \"%s\" has FAILED: rows were written by others before it loaded them. Repeat"
               + " it with --overwrite and --as-of.%n",
-          importName);
+          plan.name());
       return EXIT_NEGATIVE;
     }
     run.applyToBooks(grid, newBooks, BookLoad.endInitialization(), _ -> false);
-    if (wasComplete && hasExplicitCutoff()) {
+    if (plan.options().wasComplete() && cutoff.isExplicit()) {
       output.println("These positions have completed this name before, and keep their cutoff.");
     }
-    if (!comparison.getBooksLosingLimits().isEmpty() || !controls.isEqual()) {
+    if (!plan.comparison().getBooksLosingLimits().isEmpty() || !plan.controls().isEqual()) {
       grid = joinCluster(connection, ControlFile.TABLES.stream());
-      restoreControls(grid, comparison, !wasComplete, output);
+      restoreControls(grid, plan.comparison(), !plan.options().wasComplete(), output);
     }
-    return completeImport(connection, grid, run, importName, output);
+    return completeImport(connection, grid, run, plan.name(), output);
   }
 
   /** Gives the new books their cutoff, and returns those that await their positions. */
@@ -453,11 +455,13 @@ public final class ImportCommand extends ClusterCommand {
   }
 
   private void endReplacement(Grid grid, ImportRun run, List<Book> books, PrintWriter output) {
-    checkCutoffAge("The books stay suspended until a newer file is imported");
+    cutoff.checkAge("The books stay suspended until a newer file is imported");
     booksHaltedByCutoff =
         run.applyToBooks(
             grid, books, BookLoad.endReplacement(), result -> result.differingCount() > 0);
-    output.printf("Each quantity is the file's plus the executions since %s.%n", asOf);
+    output.printf(
+        "Each quantity is the file's plus the executions since %s.%n",
+        Instant.ofEpochMilli(cutoff.getTimeMs()));
     if (!booksHaltedByCutoff.isEmpty()) {
       output.printf(
           "These books are halted: %s. An import halts a book if a trade before --as-of was"
@@ -513,57 +517,6 @@ public final class ImportCommand extends ClusterCommand {
               + " 'stategrid limits', and run 'stategrid reconcile --clear-halt'.%n",
           FileComparison.formatNames(new Registry(grid), haltedBooks));
     }
-  }
-
-  /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */
-  private void checkCutoffAge(String consequence) {
-    if (asOfText != null && asOf.plus(executionRetention).isBefore(Instant.now())) {
-      throw new IllegalArgumentException(
-          "--as-of=%s must be within the retention=%s for which the cluster keeps executions. %s"
-              .formatted(asOf, SettingParser.formatDuration(executionRetention), consequence));
-    }
-  }
-
-  /** Names the books with a later cutoff, and returns whether the import may proceed. */
-  private boolean checkPartialCutoff(
-      Grid grid, PositionFile file, List<Book> books, PrintWriter output) {
-    Map<Long, Integer> leadSecondsByBook =
-        ImportRun.findLaterCutoffs(grid, isPartial ? books : List.of(), asOf.toEpochMilli());
-    if (!leadSecondsByBook.isEmpty()) {
-      output.printf(
-          "The cutoff of a partial file must not precede the book's, but --as-of=%s precedes that"
-              + " of the books %s by up to %s. Import a newer file, or all positions of those"
-              + " books.%n",
-          asOf,
-          FileComparison.formatIds(
-              leadSecondsByBook.keySet().stream().map(file.names()::formatBook).toList()),
-          SettingParser.formatDuration(
-              Duration.ofSeconds(Collections.max(leadSecondsByBook.values()))));
-    }
-    return leadSecondsByBook.isEmpty();
-  }
-
-  /** Names the books that could lose a fill, and returns whether the import may proceed. */
-  private boolean checkUnloggedFills(
-      Grid grid,
-      PositionFile file,
-      FileComparison.Options options,
-      List<Book> books,
-      PrintWriter output) {
-    // It runs in every case, because the first check of a book records a time after the upgrade.
-    SortedSet<Long> affectedIds =
-        UnloggedFills.findAffectedBooks(
-            grid, books, asOf.toEpochMilli(), () -> compareFile(grid, file, options));
-    if (affectedIds.isEmpty() || assumesFillsLogged || !hasExplicitCutoff()) {
-      return true;
-    }
-    output.printf(
-        "These books differ from the file, and an earlier release has booked fills in them without"
-            + " a time: %s. The import would drop those after --as-of=%s. If there are none, pass"
-            + " --assume-fills-logged. Otherwise import a file that includes them, with its own"
-            + " --as-of.%n",
-        FileComparison.formatNames(new Registry(grid), affectedIds), asOf);
-    return false;
   }
 
   /** Names the books whose positions the file omits, and returns whether the import may proceed. */

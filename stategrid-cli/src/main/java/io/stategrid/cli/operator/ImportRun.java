@@ -134,23 +134,23 @@ final class ImportRun {
     return matchingIds;
   }
 
-  /** Returns the seconds by which each book's cutoff follows {@code cutoffMs}, if it does. */
-  static SortedMap<Long, Integer> findLaterCutoffs(Grid grid, List<Book> books, long cutoffMs) {
-    SortedMap<Long, Integer> leadSecondsByBook = new TreeMap<>();
+  /** Applies a check that needs no claim, and returns the results with a difference, by book. */
+  static SortedMap<Long, LoadResult> checkBooks(Grid grid, List<Book> books, BookLoad check) {
+    SortedMap<Long, LoadResult> resultsByBook = new TreeMap<>();
     LoadWindow window = createWindow(grid);
     for (Book book : books) {
       window.submitLoad(
           RiskModel.LOAD_BOOK,
           book.getId(),
-          BookLoad.checkPartialCutoff(cutoffMs),
+          check,
           result -> {
             if (result.differingCount() > 0) {
-              leadSecondsByBook.put(book.getId(), result.differingCount());
+              resultsByBook.put(book.getId(), result);
             }
           });
     }
     window.awaitLoads();
-    return leadSecondsByBook;
+    return resultsByBook;
   }
 
   /** Returns {@code load} as this run's. Checks the claim first, unless the last step is recent. */

@@ -22,10 +22,8 @@ final class UnloggedFills {
   static SortedSet<Long> findAffectedBooks(
       Grid grid, List<Book> books, long cutoffMs, Supplier<FileComparison> comparison) {
     LoadWindow window = ImportRun.createWindow(grid);
-    Set<Long> upgradedIds = new TreeSet<>();
-    books.forEach(
-        book -> submitCheck(window, book.getId(), BookLoad.checkCutoff(cutoffMs), upgradedIds));
-    window.awaitLoads();
+    Set<Long> upgradedIds =
+        ImportRun.checkBooks(grid, books, BookLoad.checkCutoff(cutoffMs)).keySet();
     SortedSet<Long> affectedIds = new TreeSet<>();
     if (upgradedIds.isEmpty()) {
       return affectedIds;

@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +100,22 @@ class BackupCommandTest {
 
     runCommand("init", "--from-backup", FORMAT_1_BACKUP).assertMatches(0, "Restored");
     assertRestoredBook();
+  }
+
+  @Test
+  void importAfterRestoreNeedsCutoffUntilLossIsConfirmed() throws IOException {
+    startMembers();
+    runCommand("init", "--from-backup", FORMAT_1_BACKUP).assertMatches(0);
+    String header = "book,instrument,quantity,mark_price,limit\n";
+    Path file = Files.writeString(directory.resolve("lost.csv"), header + "2,7,100,10,10000\n");
+    Instant cutoff = Instant.now().minusSeconds(3600);
+    Files.setLastModifiedTime(file, FileTime.from(cutoff));
+    runCommand("import", file).assertMatches(1, "[2] await the confirmation of a loss");
+    runCommand("import", file, "--as-of=now").assertMatches(1, "as --as-of");
+    runCommand("import", file, "--as-of=" + cutoff).assertMatches(0);
+
+    runCommand("reconcile", "--confirm-loss").assertMatches(0);
+    runCommand("import", Files.writeString(file, header + "3,7,100,10,10000\n")).assertMatches(0);
   }
 
   @Test

@@ -50,6 +50,13 @@ public final class GridConfig {
     return builder;
   }
 
+  /** Returns a builder with these settings, except {@code copied_tables}, and no declaration. */
+  public Builder toBuilderWithoutDeclarations() {
+    Builder builder = new Builder();
+    builder.values.putAll(values);
+    return builder.setCopiedTables(null);
+  }
+
   /** Returns the tables that this member uses, in the order of their registration. */
   public List<Table<?>> getTables() {
     return tables;

@@ -35,6 +35,16 @@ public abstract class RootCommand {
           thread.getThreadGroup().uncaughtException(thread, error);
           System.exit(EXIT_FAILURE);
         });
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM puts this character in place of each byte that the locale cannot decode.
+      if (arguments[index].contains("\uFFFD")) {
+        System.err.printf(
+            "stategrid: argument %d is not valid in the locale's encoding=%s; pass it in UTF-8,"
+                + " with LC_ALL=C.UTF-8%n",
+            index + 1, System.getProperty("native.encoding"));
+        System.exit(EXIT_FAILURE);
+      }
+    }
     CommandLine commandLine = commandLineFactory.get();
     int exitCode = commandLine.execute(arguments);
     commandLine.getOut().flush();

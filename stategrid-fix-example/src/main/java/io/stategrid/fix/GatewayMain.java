@@ -1,5 +1,7 @@
 package io.stategrid.fix;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
@@ -10,7 +12,9 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,14 +72,15 @@ public final class GatewayMain {
     return config.isOwnPartitions() ? MODEL.registerWith(builder).build() : config;
   }
 
-  static void runGateway(Grid grid, SessionSettings settings) throws ConfigError {
+  static void runGateway(Grid grid, SessionSettings settings) throws ConfigError, IOException {
     try (OrderGateway gateway = new OrderGateway(grid, MODEL, settings)) {
       // SIGTERM must end a logon attempt too, which would otherwise count as a logon.
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "fix-shutdown"));
       CompletableFuture<Void> exit =
           grid.getTermination().thenAcceptAsync(cause -> exitAfterTermination(cause, gateway));
       Registry registry = new Registry(grid);
-      for (String line = IO.readln(); line != null; line = IO.readln()) {
+      BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+      for (String line; (line = input.readLine()) != null; ) {
         try {
           IO.println(RequestLine.submitRequest(line.strip(), gateway, registry));
         } catch (IllegalArgumentException

@@ -110,7 +110,7 @@ public final class ReadEndpoint implements AutoCloseable {
       case "/page.js" -> sendResource(exchange, "page.js", "text/javascript");
       case "/overview.json" -> {
         getCatalog();
-        new ResponseBody(exchange, "application/json").write(overview.getJson().getBytes(UTF_8));
+        sendBytes(exchange, overview.getJson().getBytes(UTF_8), "application/json");
       }
       default -> runQuery(exchange, path);
     }
@@ -143,6 +143,7 @@ public final class ReadEndpoint implements AutoCloseable {
     } finally {
       queryPermits.release();
     }
+    body.finishResponse();
   }
 
   /**
@@ -195,8 +196,15 @@ public final class ReadEndpoint implements AutoCloseable {
       throws IOException {
     try (InputStream resource =
         Objects.requireNonNull(ReadEndpoint.class.getResourceAsStream(name))) {
-      resource.transferTo(new ResponseBody(exchange, mediaType));
+      sendBytes(exchange, resource.readAllBytes(), mediaType);
     }
+  }
+
+  private static void sendBytes(HttpExchange exchange, byte[] bytes, String mediaType)
+      throws IOException {
+    ResponseBody body = new ResponseBody(exchange, mediaType);
+    body.write(bytes);
+    body.finishResponse();
   }
 
   private static void sendError(HttpExchange exchange, int statusCode, Exception error)

@@ -48,6 +48,9 @@ public final class AuditCommand extends ClusterCommand {
   /** Bounds the memory of the lines that await one sync. */
   private static final int MAX_APPEND_LENGTH = 100_000;
 
+  /** The cluster value with the {@link DecisionArchive#getId} of the cluster's only archive. */
+  private static final String ARCHIVE_ID_NAME = "audit.archive";
+
   private record Part(long routingKey, Batch batch, List<String> lines) {}
 
   @Parameters(paramLabel = "DIRECTORY", description = "Is created, or continued.")
@@ -59,6 +62,11 @@ public final class AuditCommand extends ClusterCommand {
           "Exits once it has caught up; with 1 if records were dropped or are unavailable.")
   boolean isOnce;
 
+  @Option(
+      names = "--replace-archive",
+      description = "Continues in DIRECTORY, although the cluster has had another archive.")
+  boolean isReplacement;
+
   private final Set<Integer> failedPartitionIds = new ConcurrentSkipListSet<>();
   private Grid grid;
   private DecisionLog log;
@@ -69,40 +77,57 @@ public final class AuditCommand extends ClusterCommand {
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
-    try (ClusterConnection connection = openConnection();
-        DecisionArchive openArchive =
-            new DecisionArchive(directory, connection.fetchView().clusterId())) {
-      archive = openArchive;
+    try (ClusterConnection connection = openConnection()) {
+      long clusterId = connection.fetchView().clusterId();
       EmbeddedGrid member = connection.startMember(BookLimit.TABLE, NameEntry.TABLE);
       connection.awaitAdmission(member);
       grid = member;
       log = new DecisionLog(grid);
       format = new DecisionFormat(new Registry(grid));
-      output.println("Archiving to " + directory);
-      while (true) {
-        Set<Integer> previousIds = Set.copyOf(failedPartitionIds);
-        failedPartitionIds.clear();
-        long deadlineNs = System.nanoTime() + POLL_INTERVAL.toNanos();
-        List<Long> routingKeys = listRoutingKeys();
-        // A busy book may take more rounds, but does not keep the others waiting.
-        do {
-          routingKeys = archiveRound(routingKeys, output);
-        } while (!routingKeys.isEmpty() && (isOnce || System.nanoTime() < deadlineNs));
-        if (!previousIds.containsAll(failedPartitionIds)) {
-          output.println(
-              "The records in partitionIds="
-                  + failedPartitionIds
-                  + " are unavailable, and stay there.");
-        }
-        if (isOnce) {
-          output.printf("Archived %d records.%n", archivedCount);
-          return droppedCount == 0 && failedPartitionIds.isEmpty() ? 0 : EXIT_NEGATIVE;
-        }
-        if (grid.getTermination().isDone()) {
-          throw new GridException("the command's member has terminated; start it again");
-        }
-        Thread.sleep(Duration.ofNanos(Math.max(0, deadlineNs - System.nanoTime())));
+      long registeredId = grid.getClusterValue(ARCHIVE_ID_NAME);
+      try (DecisionArchive openArchive = new DecisionArchive(directory, clusterId, registeredId)) {
+        archive = openArchive;
+        checkRegistration(
+            grid.compareAndSetClusterValue(
+                ARCHIVE_ID_NAME, isReplacement ? registeredId : 0, archive.getId()));
+        return archiveRecords(output);
       }
+    }
+  }
+
+  private void checkRegistration(boolean isRegistered) {
+    if (!isRegistered) {
+      throw new IllegalArgumentException(
+          "the cluster's archive is another directory than %s, and two would each lack records; run 'stategrid audit' there, or pass --replace-archive"
+              .formatted(directory));
+    }
+  }
+
+  private int archiveRecords(PrintWriter output) throws IOException, InterruptedException {
+    output.println("Archiving to " + directory);
+    while (true) {
+      Set<Integer> previousIds = Set.copyOf(failedPartitionIds);
+      failedPartitionIds.clear();
+      long deadlineNs = System.nanoTime() + POLL_INTERVAL.toNanos();
+      List<Long> routingKeys = listRoutingKeys();
+      // A busy book may take more rounds, but does not keep the others waiting.
+      do {
+        routingKeys = archiveRound(routingKeys, output);
+      } while (!routingKeys.isEmpty() && (isOnce || System.nanoTime() < deadlineNs));
+      if (!previousIds.containsAll(failedPartitionIds)) {
+        output.println(
+            "The records in partitionIds="
+                + failedPartitionIds
+                + " are unavailable, and stay there.");
+      }
+      if (isOnce) {
+        output.printf("Archived %d records.%n", archivedCount);
+        return droppedCount == 0 && failedPartitionIds.isEmpty() ? 0 : EXIT_NEGATIVE;
+      }
+      if (grid.getTermination().isDone()) {
+        throw new GridException("the command's member has terminated; start it again");
+      }
+      Thread.sleep(Duration.ofNanos(Math.max(0, deadlineNs - System.nanoTime())));
     }
   }
 
@@ -170,6 +195,7 @@ public final class AuditCommand extends ClusterCommand {
 
   /** Deletes records from the grid only after the sync of their lines. Empties its arguments. */
   private void moveRecords(List<String> lines, Map<Long, Cursor> cursors) throws IOException {
+    checkRegistration(grid.getClusterValue(ARCHIVE_ID_NAME) == archive.getId());
     if (!lines.isEmpty()) {
       archive.appendLines(lines, cursors);
     }

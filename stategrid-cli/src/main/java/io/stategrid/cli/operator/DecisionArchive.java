@@ -2,6 +2,7 @@ package io.stategrid.cli.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stategrid.internal.storage.NativeDisk;
 import io.stategrid.risk.DecisionLog.Cursor;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -29,7 +30,9 @@ import java.util.stream.StreamSupport;
  * were written before a crash, and the grid still has their records, so they are removed.
  */
 final class DecisionArchive implements AutoCloseable {
-  private static final String FILE_PATTERN = "decisions-*.jsonl";
+  static final String FILE_SUFFIX = ".jsonl";
+
+  private static final String FILE_PREFIX = "decisions-";
   private static final String CHECKPOINT_NAME = "checkpoint.properties";
   private static final String CURSOR_PREFIX = "cursor.";
 
@@ -37,15 +40,18 @@ final class DecisionArchive implements AutoCloseable {
   private final FileChannel lockFile;
   private final Properties checkpoint = new Properties();
 
-  /** Creates the directory if necessary, and undoes an append that a crash has interrupted. */
-  DecisionArchive(Path directory, long clusterId) throws IOException {
+  /**
+   * Creates the directory if necessary, and undoes an append that a crash has interrupted.
+   *
+   * @param registeredId the {@link #getId} that the cluster has stored, or 0. Unlike {@code
+   *     clusterId}, it survives an accepted loss.
+   */
+  DecisionArchive(Path directory, long clusterId, long registeredId) throws IOException {
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException(directory + " exists and is not a directory");
     }
-    this.directory =
-        Files.createDirectories(
-            directory,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    this.directory = directory;
+    NativeDisk.createDirectory(directory.toAbsolutePath());
     lockFile =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -53,7 +59,7 @@ final class DecisionArchive implements AutoCloseable {
       if (lockFile.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
-      loadCheckpoint(Long.toHexString(clusterId));
+      loadCheckpoint(Long.toHexString(clusterId), registeredId);
     } catch (IOException | RuntimeException exception) {
       lockFile.close();
       if (exception instanceof OverlappingFileLockException) {
@@ -64,14 +70,19 @@ final class DecisionArchive implements AutoCloseable {
     }
   }
 
-  /** Returns the archive's files, oldest first. */
+  /** Returns the archive's files, also compressed ones, oldest first. */
   static List<Path> listFiles(Path directory) throws IOException {
     if (!Files.exists(directory.resolve(CHECKPOINT_NAME))) {
       throw new IllegalArgumentException(directory + " must be a directory of 'stategrid audit'");
     }
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, FILE_PATTERN)) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, FILE_PREFIX + "*")) {
       return StreamSupport.stream(files.spliterator(), false).sorted().toList();
     }
+  }
+
+  /** Returns the random id of this directory, which is not 0. */
+  long getId() {
+    return Long.parseUnsignedLong(checkpoint.getProperty("id"), 16);
   }
 
   Cursor getCursor(long routingKey) {
@@ -85,7 +96,7 @@ final class DecisionArchive implements AutoCloseable {
 
   /** Makes the lines and the cursors that follow them durable together. */
   void appendLines(List<String> lines, Map<Long, Cursor> cursors) throws IOException {
-    String name = FILE_PATTERN.replace("*", LocalDate.now(ZoneOffset.UTC).toString());
+    String name = FILE_PREFIX + LocalDate.now(ZoneOffset.UTC) + FILE_SUFFIX;
     try (FileChannel file =
         FileChannel.open(
             directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
@@ -114,13 +125,15 @@ final class DecisionArchive implements AutoCloseable {
     return Long.parseLong(checkpoint.getProperty("length", "0"));
   }
 
-  private void loadCheckpoint(String clusterId) throws IOException {
+  private void loadCheckpoint(String clusterId, long registeredId) throws IOException {
     if (Files.exists(directory.resolve(CHECKPOINT_NAME))) {
       try (Reader reader = Files.newBufferedReader(directory.resolve(CHECKPOINT_NAME))) {
         checkpoint.load(reader);
       }
     }
-    if (!checkpoint.computeIfAbsent("cluster", _ -> clusterId).equals(clusterId)) {
+    checkpoint.computeIfAbsent("id", _ -> Long.toHexString(new SecureRandom().nextLong() | 1));
+    Object storedClusterId = checkpoint.setProperty("cluster", clusterId);
+    if (storedClusterId != null && !storedClusterId.equals(clusterId) && registeredId != getId()) {
       throw new IllegalArgumentException(
           directory
               + " archives another cluster, whose records have other numbers; use a new directory");

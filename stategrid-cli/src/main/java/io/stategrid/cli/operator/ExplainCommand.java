@@ -1,15 +1,9 @@
 package io.stategrid.cli.operator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stategrid.Table;
 import io.stategrid.risk.DecisionLog;
 import io.stategrid.risk.RiskScope;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -65,6 +59,7 @@ public final class ExplainCommand extends ControlCommand {
     long book = session.registry().getBookId(bookText);
     DecisionFormat format = new DecisionFormat(session.registry());
     DecisionLog log = new DecisionLog(session.grid());
+    ArchiveSearch search = new ArchiveSearch(format.formatPrefix(book));
     List<String> gridLines = new ArrayList<>();
     DecisionLog.Batch batch;
     DecisionLog.Cursor cursor = DecisionLog.Cursor.START;
@@ -74,13 +69,14 @@ public final class ExplainCommand extends ControlCommand {
       batch
           .decisions()
           .forEach((number, decision) -> {
+            search.addSearchedNumber(number);
             if (decision.kind().isOrder() && matchesOrder(decision.subject())) {
               gridLines.add(format.formatDecision(book, number, decision));
             }
           });
     } while (batch.hasMore());
     // The archive is read second, so a record that moves meanwhile is found at least once.
-    Set<String> lines = new LinkedHashSet<>(searchArchive(format.formatPrefix(book)));
+    Set<String> lines = new LinkedHashSet<>(searchArchive(search));
     lines.addAll(gridLines);
     lines.forEach(
         line -> session.output().println(isJson ? line : describeRecord(parseLine(line))));
@@ -91,42 +87,30 @@ public final class ExplainCommand extends ControlCommand {
               "%s has no record of order=%s.%n",
               session.formatScope(RiskScope.ofBook(book)), orderId);
     }
-    if (!isJson && archiveDirectory == null && batch.archivedCount() > 0) {
-      session
-          .output()
-          .printf(
-              "%d records of this book are archived; search them with --archive.%n",
-              batch.archivedCount());
+    PrintWriter notes = isJson ? spec.commandLine().getErr() : session.output();
+    if (archiveDirectory == null && batch.archivedCount() > 0) {
+      notes.printf(
+          "%d records of this book are archived; search them with --archive.%n",
+          batch.archivedCount());
+    } else {
+      search.describeOmissions(batch.end().number()).forEach(notes::println);
     }
+    notes.flush();
     return lines.isEmpty() ? EXIT_NEGATIVE : 0;
   }
 
+  /** A gateway writes {@code #/} before a ClOrdID that contains a slash. */
   private boolean matchesOrder(String id) {
-    return id.equals(orderId) || (id.startsWith("FIX") && id.endsWith("/" + orderId));
+    String separator = id.contains("#/") ? "#/" : "/";
+    return id.equals(orderId) || (id.startsWith("FIX") && id.endsWith(separator + orderId));
   }
 
-  private List<String> searchArchive(String linePrefix) {
+  private List<String> searchArchive(ArchiveSearch search) {
     String encodedId = new String(JsonStringEncoder.getInstance().quoteAsCharArray(orderId)) + '"';
-    List<String> lines = new ArrayList<>();
-    try {
-      for (Path file :
-          archiveDirectory == null
-              ? List.<Path>of()
-              : DecisionArchive.listFiles(archiveDirectory)) {
-        // A running archiver may have written a part of the last line, and of its last character.
-        try (BufferedReader reader =
-            new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8))) {
-          reader
-              .lines()
-              .filter(line -> line.startsWith(linePrefix) && line.contains(encodedId))
-              .filter(this::isRecordOfOrder)
-              .forEach(lines::add);
-        }
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot read the archive " + archiveDirectory, exception);
-    }
-    return lines;
+    return archiveDirectory == null
+        ? List.of()
+        : search.searchDirectory(
+            archiveDirectory, line -> line.contains(encodedId) && isRecordOfOrder(line));
   }
 
   private boolean isRecordOfOrder(String line) {

@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import io.stategrid.GridConfig;
 import io.stategrid.cli.http.ClusterAccess;
 import io.stategrid.cli.query.TableQuery;
+import io.stategrid.internal.node.EmbeddedGrid;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Contacts the cluster through the member of this process. A scan of replicas joins as a further
+ * Contacts the cluster through the member of this process. Each scan of replicas joins as a further
  * member, so that its snapshots take no time of an agent that may serve updates.
  */
 final class MemberClusterAccess implements ClusterAccess, AutoCloseable {
@@ -18,7 +19,6 @@ final class MemberClusterAccess implements ClusterAccess, AutoCloseable {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(30);
 
   private final GridConfig memberConfig;
-  private final Object scanLock = new Object();
   private @Nullable ClusterConnection statusConnection;
 
   MemberClusterAccess(GridConfig memberConfig) {
@@ -35,11 +35,11 @@ final class MemberClusterAccess implements ClusterAccess, AutoCloseable {
   }
 
   @Override
-  public void scanReplicas(TableQuery query) throws IOException {
-    synchronized (scanLock) {
-      try (ClusterConnection connection = openConnection(SCAN_TIMEOUT)) {
-        query.scanReplicas(connection.startEmptyMember(), _ -> {});
-      }
+  public void scanReplicas(TableQuery query) throws IOException, InterruptedException {
+    try (ClusterConnection connection = openConnection(SCAN_TIMEOUT)) {
+      EmbeddedGrid reader = connection.startEmptyMember();
+      connection.awaitAdmission(reader);
+      query.scanReplicas(reader, _ -> {});
     }
   }
 
@@ -52,7 +52,9 @@ final class MemberClusterAccess implements ClusterAccess, AutoCloseable {
 
   private ClusterConnection openConnection(Duration timeout) {
     try {
-      return new ClusterConnection(memberConfig.toBuilder().setSeeds(List.of()), null, timeout);
+      // A retention that the member has declared may have changed since.
+      return new ClusterConnection(
+          memberConfig.toBuilderWithoutDeclarations().setSeeds(List.of()), null, timeout);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

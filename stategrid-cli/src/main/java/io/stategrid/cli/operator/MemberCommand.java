@@ -46,7 +46,7 @@ public final class MemberCommand implements Callable<Integer> {
       paramLabel = "[HOST:]PORT",
       description =
           "Serves a live page, and books and tables as JSON and CSV, read-only. HOST is 127.0.0.1"
-              + " by default; any but loopback needs --http-token-file.")
+              + " by default; any but loopback, or a cluster secret, needs --http-token-file.")
   @Nullable String httpAddress;
 
   @Option(
@@ -67,7 +67,7 @@ public final class MemberCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter output = new PrintWriter(spec.commandLine().getOut(), true);
     GridConfig config = createModel().registerWith(settings.createBuilder()).build();
-    AccessPolicy httpPolicy = createHttpPolicy();
+    AccessPolicy httpPolicy = createHttpPolicy(config);
     output.printf(
         "Joining cluster %s as %s at %s.%n",
         config.getClusterName(),
@@ -92,12 +92,17 @@ public final class MemberCommand implements Callable<Integer> {
     }
   }
 
-  private @Nullable AccessPolicy createHttpPolicy() {
+  private @Nullable AccessPolicy createHttpPolicy(GridConfig config) {
     if (httpAddress == null) {
       if (httpTokenFile != null) {
         throw new IllegalArgumentException("--http-token-file needs --http-address");
       }
       return null;
+    }
+    if (httpTokenFile == null && config.getClusterSecret() != null) {
+      throw new IllegalArgumentException(
+          "the cluster has a secret, so --http-address needs --http-token-file; 'openssl rand -hex"
+              + " 32' prints a token");
     }
     try {
       return new AccessPolicy(

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ final class CsvRowWriter implements RowWriter {
       cells[index] =
           switch (values.get(index)) {
             case null -> "";
-            case String text -> isFormula(text) ? "'" + text : text;
+            case String text -> needsApostrophe(text) ? "'" + text : text;
+            case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
             case BigDecimal number -> number.toPlainString();
             case Object other -> other.toString();
           };
@@ -39,8 +41,10 @@ final class CsvRowWriter implements RowWriter {
     csv.flush();
   }
 
-  private static boolean isFormula(String text) {
+  /** Text that begins with an apostrophe gets another, so that removing one restores any text. */
+  private static boolean needsApostrophe(String text) {
     String stripped = text.stripLeading();
-    return !stripped.isEmpty() && FORMULA_CHARACTERS.indexOf(stripped.charAt(0)) >= 0;
+    return text.startsWith("'")
+        || (!stripped.isEmpty() && FORMULA_CHARACTERS.indexOf(stripped.charAt(0)) >= 0);
   }
 }

@@ -3,6 +3,7 @@ package io.stategrid.cli.query;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -36,6 +37,7 @@ final class JsonRowWriter implements RowWriter {
       switch (values.get(index)) {
         case null -> line.append("null");
         case String text -> appendString(line, text);
+        case byte[] bytes -> appendString(line, Base64.getEncoder().encodeToString(bytes));
         case BigDecimal number -> line.append(number.toPlainString());
         case Number number when !Double.isFinite(number.doubleValue()) ->
             appendString(line, number.toString());

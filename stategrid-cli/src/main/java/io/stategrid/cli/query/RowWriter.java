@@ -5,7 +5,7 @@ import java.io.Writer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows as they come. A value is a number, a boolean, a string or null. */
+/** Writes rows as they come. A value is a number, a boolean, a string, a byte array or null. */
 public interface RowWriter {
   /** The output formats. */
   enum Format {

@@ -6,6 +6,7 @@ import io.stategrid.Limits;
 import io.stategrid.internal.schema.ComponentLayout;
 import io.stategrid.internal.schema.RecordLayout;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -122,7 +124,7 @@ public final class ValueCodec {
         yield ordinal < constants.size() ? constants.get(ordinal) : Integer.toString(ordinal);
       }
       case STRING -> new String(readBytes(buffer), UTF_8);
-      case BYTES -> Base64.getEncoder().encodeToString(readBytes(buffer));
+      case BYTES -> readBytes(buffer);
     };
   }
 
@@ -146,8 +148,8 @@ public final class ValueCodec {
       case INT -> buffer.putInt(getNumber(node, scale).intValueExact());
       case SHORT -> buffer.putShort(getNumber(node, scale).shortValueExact());
       case BYTE -> buffer.put(getNumber(node, scale).byteValueExact());
-      case DOUBLE -> buffer.putDouble(getNumber(node, 0).doubleValue());
-      case FLOAT -> buffer.putFloat(getNumber(node, 0).floatValue());
+      case DOUBLE -> buffer.putDouble(convertNumber(node, BigDecimal::doubleValue));
+      case FLOAT -> buffer.putFloat(convertNumber(node, BigDecimal::floatValue));
       case BOOLEAN -> {
         checkType(node.isMissingNode() || node.isBoolean());
         buffer.put((byte) (node.booleanValue(false) ? 1 : 0));
@@ -167,8 +169,23 @@ public final class ValueCodec {
     return node.isNumber() ? node.decimalValue().scaleByPowerOfTen(scale) : BigDecimal.ZERO;
   }
 
+  /** Refuses a number unless the binary value, rounded to as many digits, equals it. */
+  private static <T extends Number> T convertNumber(
+      JsonNode node, Function<BigDecimal, T> converter) {
+    BigDecimal number = getNumber(node, 0);
+    T value = converter.apply(number);
+    checkType(Double.isFinite(value.doubleValue()));
+    BigDecimal rounded =
+        new BigDecimal(value.doubleValue()).round(new MathContext(number.precision()));
+    checkType(
+        rounded.compareTo(number) == 0 || new BigDecimal(value.toString()).compareTo(number) == 0);
+    return value;
+  }
+
+  /** Refuses an unpaired surrogate, which UTF-8 cannot encode. */
   private static String getText(JsonNode node) {
     checkType(node.isMissingNode() || node.isString());
+    checkType(UTF_8.newEncoder().canEncode(node.stringValue("")));
     return node.stringValue("");
   }
 

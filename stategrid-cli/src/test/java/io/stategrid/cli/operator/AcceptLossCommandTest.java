@@ -84,6 +84,7 @@ class AcceptLossCommandTest {
     List<EmbeddedGrid> members = new ArrayList<>();
     try (OperatedCluster cluster = new OperatedCluster(directory)) {
       cluster.runCommand("safe-to-stop", "host-1", "--wait").assertMatches(0);
+      cluster.runCommand("audit", directory.resolve("archive"), "--once").assertMatches(0);
       for (int index = 0; index < 3; index++) {
         cluster.members.crash(index);
       }
@@ -94,6 +95,8 @@ class AcceptLossCommandTest {
       String code = preview.substring(preview.lastIndexOf(' ')).strip();
 
       cluster.runCommand("accept-loss", "--confirm", code).assertMatches(0, "available again");
+      // The cluster has a new id, but its archive continues.
+      cluster.runCommand("audit", directory.resolve("archive"), "--once").assertMatches(0);
     } finally {
       members.forEach(EmbeddedGrid::halt);
     }

@@ -1,11 +1,13 @@
 package io.stategrid.cli.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
+import io.stategrid.cli.operator.OperatedCluster.Result;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.DecisionLog;
 import io.stategrid.risk.LimitChange;
@@ -18,6 +20,7 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,11 +128,12 @@ class AuditCommandTest {
     Properties checkpoint = new Properties();
     checkpoint.load(new StringReader(Files.readString(archive.resolve("checkpoint.properties"))));
     long clusterId = Long.parseUnsignedLong(checkpoint.getProperty("cluster"), 16);
-    assertThrows(IllegalArgumentException.class, () -> new DecisionArchive(archive, clusterId + 1));
+    assertThrows(
+        IllegalArgumentException.class, () -> new DecisionArchive(archive, clusterId + 1, 0));
 
     // A crash after the sync and before the deletion, and then one in the middle of an append.
     reserveOrders(300, 400);
-    try (DecisionArchive crashed = new DecisionArchive(archive, clusterId)) {
+    try (DecisionArchive crashed = new DecisionArchive(archive, clusterId, 0)) {
       DecisionLog.Batch batch = new DecisionLog(grid).readBatch(book, crashed.getCursor(book), 50);
       crashed.appendLines(
           new DecisionFormat(new Registry(grid)).formatBatch(book, batch),
@@ -161,6 +166,39 @@ class AuditCommandTest {
     assertEquals(
         IntStream.range(0, 3500).mapToObj(index -> "o" + index).toList(),
         records.stream().skip(1).map(record -> record.get("order").asString()).toList());
+  }
+
+  @Test
+  void explainReadsCompressedFilesAndNamesWhatItHasNotSearched() throws IOException {
+    reserveOrders(0, 3);
+    cluster.runCommand("audit", archive, "--once").assertMatches(0);
+    Path file = DecisionArchive.listFiles(archive).getFirst();
+    Path compressed = archive.resolve("decisions-2020-01-01.jsonl.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      Files.copy(file, output);
+    }
+    Files.delete(file);
+
+    Result found = cluster.runCommand("explain", "EQ-1", "o1", "--archive", archive);
+    found.assertMatches(0, "Z reserved");
+    assertFalse(found.text().contains("not searched"), found.text());
+    Files.move(compressed, archive.resolve("decisions-2020-01-01.jsonl.zst"));
+    cluster
+        .runCommand("explain", "EQ-1", "o1", "--archive", archive)
+        .assertMatches(1, "Skipped ", ".zst", "numbers=[0-3] were not searched");
+  }
+
+  @Test
+  void refusesSecondDirectoryUnlessItReplacesTheFirst() {
+    Path second = archive.resolveSibling("second");
+    cluster.runCommand("audit", archive, "--once").assertMatches(0);
+    reserveOrders(0, 3);
+
+    cluster.runCommand("audit", second, "--once").assertMatches(2, "--replace-archive");
+    cluster
+        .runCommand("audit", second, "--once", "--replace-archive")
+        .assertMatches(0, "Archived 3 records.");
+    cluster.runCommand("audit", archive, "--once").assertMatches(2, "another directory");
   }
 
   private void reserveOrders(int firstIndex, int endIndex) {

@@ -18,9 +18,12 @@ import io.stategrid.testkit.cluster.TestCluster;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.File;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +49,60 @@ final class EnvironmentTest {
               "--set=seeds=" + seed);
       builder.environment().put(SettingOptions.SECRET_VARIABLE, "");
       assertEquals(0, builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor());
+    }
+  }
+
+  @Test
+  void refusesArgumentThatTheLocaleCannotDecode() throws Exception {
+    // The shell produces the bytes, because this JVM's own locale may be unable to.
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "exec \"$@\" \"$(printf 'K\\303\\266ln')\"", "sh"));
+    command.addAll(TestProcesses.createJvm(Main.class, "halt", "--timeout=1s", "--book").command());
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("LC_ALL", "C");
+    Process process = builder.start();
+    String output = process.inputReader().readAllAsString();
+    assertEquals(RootCommand.EXIT_FAILURE, process.waitFor());
+    assertTrue(output.contains("argument 4 is not valid in the locale's encoding"), output);
+  }
+
+  @Test
+  void memberServesReplicasOnlyTableAfterChangeOfRetention(@TempDir Path directory)
+      throws Exception {
+    List<InetSocketAddress> addresses = TestProcesses.findFreeAddresses(1);
+    String address = SettingParser.formatAddress(addresses.getFirst());
+    Path token = Files.writeString(directory.resolve("token"), "a-token-for-tests-only");
+    try (OperatedCluster cluster = new OperatedCluster(directory, 2)) {
+      Process member =
+          TestProcesses.createJvm(
+                  Main.class,
+                  "member",
+                  "--settings=" + directory.resolve("settings.yaml"),
+                  "--secret-file=" + cluster.secretFile,
+                  "--set=own_partitions=false",
+                  "--set=host_name=reader",
+                  "--set=partition_count=" + cluster.members.getConfig(0).getPartitionCount(),
+                  "--set=initial_host_count=2",
+                  "--set=bind_address=" + address,
+                  "--set=data_directory=" + directory.resolve("reader"),
+                  "--set=shared_memory_directory=" + directory,
+                  "--http-address=" + address,
+                  "--http-token-file=" + token)
+              .start();
+      try {
+        assertTrue(member.inputReader().lines().anyMatch(line -> line.startsWith("Ready")));
+        cluster.runCommand("catalog", "set-retention", "14d", "risk.trades").assertMatches(0);
+
+        HttpURLConnection request =
+            (HttpURLConnection)
+                URI.create("http://" + address + "/tables/risk.decisions.csv")
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY);
+        request.setRequestProperty("Authorization", "Bearer " + Files.readString(token));
+        assertEquals(HttpURLConnection.HTTP_OK, request.getResponseCode());
+      } finally {
+        member.destroyForcibly().waitFor();
+      }
     }
   }
 

@@ -7,13 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.DecimalPlaces;
 import io.stategrid.Grid;
+import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Table;
 import io.stategrid.cli.http.AccessPolicy;
 import io.stategrid.cli.http.ReadEndpoint;
 import io.stategrid.cli.operator.OperatedCluster.Result;
+import io.stategrid.cli.query.RowWriter;
 import io.stategrid.internal.node.EmbeddedGrid;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -22,6 +25,9 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,6 +64,7 @@ class ReadAccessTest {
   private static final String TOKEN = "a-token-for-tests-only";
   private static final Table<Sample> SAMPLES = Table.of("samples", Sample.class);
   private static final Table<Note> NOTES = Table.ofReplicasOnly("notes", Note.class);
+  private static final Table<Note> LONG_NOTES = Table.ofReplicasOnly("long_notes", Note.class);
   private static final Processor<Sample, Sample> STORE =
       Processor.of(
           "store",
@@ -91,6 +98,7 @@ class ReadAccessTest {
                     .registerWith(builder)
                     .addTable(SAMPLES)
                     .addTable(NOTES)
+                    .addTable(LONG_NOTES)
                     .addProcessor(STORE));
     Path file =
         Files.writeString(
@@ -176,6 +184,10 @@ class ReadAccessTest {
           """
           store   | {"cost":0.001}        | does not fit the argument '@DecimalPlaces(2) long cost'
           store   | {"cost":1e999999999}  | does not fit
+          store   | {"ratio":1e999}       | does not fit
+          store   | {"ratio":1e-999}      | does not fit
+          store   | {"ratio":9007199254740993} | does not fit
+          store   | {"text":"\\ud800"}     | does not fit
           store   | {"count":40000}       | does not fit
           store   | {"color":"BLUE"}      | enum {RED, GREEN}
           store   | {"Cost":1}            | argument=Cost is not among [cost,
@@ -185,6 +197,37 @@ class ReadAccessTest {
   void refusesInvalidCall(String processor, String json, String expectedError) {
     cluster.runCommand("call", processor, 8, json).assertMatches(2, expectedError);
     assertEquals(null, cluster.members.getMember(0).get(SAMPLES, 8, "key").value());
+  }
+
+  @Test
+  void csvKeepsBytesAndDistinguishesEscapedText() throws IOException {
+    StringWriter csv = new StringWriter();
+    RowWriter writer = RowWriter.Format.CSV.createWriter(csv, List.of("bytes", "a", "b"));
+    writer.writeRow(List.of(new byte[] {-8}, "=x", "'=x"));
+    writer.finishRows();
+    assertEquals("bytes,a,b\n+A==,'=x,''=x\n", csv.toString());
+  }
+
+  @Test
+  void sendsLengthOrRefusesOverHttp10() throws IOException {
+    Grid grid = cluster.members.getMember(0);
+    Note note = new Note("x".repeat(2000));
+    IntStream.range(0, 10).forEach(key -> grid.put(LONG_NOTES, 1, key, note));
+    try (Socket socket = openRequest("GET /tables/long_notes/1.csv HTTP/1.0")) {
+      String[] parts = new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n");
+      assertTrue(parts[0].contains("Content-length: " + parts[1].length()), parts[0]);
+    }
+    putLongNotes();
+    requestPath("/tables/long_notes/2.csv").assertMatches(505, "proxy_http_version 1.1");
+  }
+
+  @Test
+  void servesReplicasOnlyTableBesideClientThatStopsReading() throws IOException {
+    putLongNotes();
+    try (Socket stalled = openRequest("GET /tables/long_notes/2.csv HTTP/1.1")) {
+      assertEquals("HTTP/1.1 200", new String(stalled.getInputStream().readNBytes(12), UTF_8));
+      requestPath("/tables/notes/6.csv").assertMatches(200, ",other\n");
+    }
   }
 
   @Test
@@ -220,9 +263,11 @@ class ReadAccessTest {
           .assertMatches(200, "Rates");
     }
     String dataDirectory = "--set=data_directory=" + directory.resolve("unused");
+    OperatedCluster.executeCommand(Stream.of("member", dataDirectory, "--http-address=0.0.0.0:1"))
+        .assertMatches(2, "not a loopback address, so it needs --http-token-file");
     cluster
-        .runCommand("member", dataDirectory, "--http-address=0.0.0.0:1")
-        .assertMatches(2, "needs --http-token-file");
+        .runCommand("member", dataDirectory, "--http-address=1")
+        .assertMatches(2, "the cluster has a secret");
     Path weakToken = Files.writeString(directory.resolve("token"), "short\n");
     cluster
         .runCommand("member", dataDirectory, "--http-address=1", "--http-token-file", weakToken)
@@ -270,6 +315,23 @@ class ReadAccessTest {
             MARKUP.replace("<", "&lt;").replace(">", "&gt;"));
     assertTrue(html.indexOf(">Rates<") < html.indexOf(">Macro/EU<"), html);
     assertFalse(html.contains("<img"), html);
+  }
+
+  /** Stores 16 MB under routing key 2, which exceeds the buffers of a socket. */
+  private static void putLongNotes() {
+    Grid grid = cluster.members.getMember(0);
+    Note note = new Note("x".repeat(8000));
+    IntStream.range(0, 2000)
+        .mapToObj(key -> grid.putAsync(LONG_NOTES, 2, key, note))
+        .gather(Gatherers.windowFixed(20))
+        .flatMap(List::stream)
+        .forEach(result -> assertEquals(Outcome.APPLIED, result.join().outcome()));
+  }
+
+  private static Socket openRequest(String requestLine) throws IOException {
+    Socket socket = new Socket(ANY_PORT.getAddress(), endpoint.getUri().getPort());
+    socket.getOutputStream().write((requestLine + "\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+    return socket;
   }
 
   /** Skips the progress lines of a slow command. */

@@ -330,7 +330,7 @@ public final class NativeDisk implements Disk {
   }
 
   /** Creates a directory and its ancestors, private to the user and safe from a power loss. */
-  private static void createDirectory(Path absolutePath) throws IOException {
+  public static void createDirectory(Path absolutePath) throws IOException {
     Path parent = absolutePath.getParent();
     if (parent != null && !Files.isDirectory(absolutePath)) {
       createDirectory(parent);

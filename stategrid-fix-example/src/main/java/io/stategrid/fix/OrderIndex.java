@@ -1,8 +1,6 @@
 package io.stategrid.fix;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.stategrid.Limits;
+import io.stategrid.risk.OrderIds;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.OrderState;
 import java.util.ArrayList;
@@ -51,7 +49,7 @@ final class OrderIndex {
   TrackedOrder createOrder(Order order) {
     return new TrackedOrder(
         order.book(),
-        formatRowKey(formatClientId(order.clientOrderId())),
+        OrderIds.formatId(sessionName, order.clientOrderId()),
         order.instrument(),
         order.quantity() > 0,
         0,
@@ -73,15 +71,15 @@ final class OrderIndex {
     if (firstId == null && report.findOrderId() == null) {
       throw new IllegalArgumentException("both ClOrdID and OrderID are missing");
     }
-    String qualifiedId = "#" + report.findOrderId() + (firstId == null ? "" : "/" + firstId);
-    String rowKey = formatRowKey(firstId == null ? qualifiedId : formatClientId(firstId));
-    for (;
-        getOrders(book).containsKey(rowKey)
-            || usedKeys.contains(rowKey)
-            || (isListed && endedKeys.contains(rowKey));
-        qualifiedId += "+") {
-      rowKey = formatRowKey(qualifiedId);
-    }
+    String rowKey =
+        OrderIds.selectId(
+            sessionName,
+            firstId,
+            report.findOrderId(),
+            key ->
+                getOrders(book).containsKey(key)
+                    || usedKeys.contains(key)
+                    || (isListed && endedKeys.contains(key)));
     return new TrackedOrder(
         book,
         rowKey,
@@ -195,6 +193,16 @@ final class OrderIndex {
         .orElse(null);
   }
 
+  /** Lets a listed order take its ids from any order that has ended unseen, in any book. */
+  synchronized void preferOrders(long book, Set<String> listedKeys) {
+    for (String rowKey : listedKeys) {
+      TrackedOrder order = getOrders(book).get(rowKey);
+      if (order != null) {
+        putOrder(order);
+      }
+    }
+  }
+
   private static Stream<Long> streamIds(long venueOrderId, @Nullable String clientOrderId) {
     return Stream.of(
             venueOrderId, clientOrderId == null ? 0L : OrderReport.computeDigest(clientOrderId))
@@ -228,21 +236,6 @@ final class OrderIndex {
               state.cumulativeQuantity() + state.leavesQuantity(),
               false));
     });
-  }
-
-  /**
-   * Otherwise the ClOrdID "SUB/a" would have the key of "a" in the session with that TargetSubID.
-   */
-  private static String formatClientId(String clientOrderId) {
-    return (clientOrderId.contains("/") || clientOrderId.contains("#") ? "#/" : "/")
-        + clientOrderId;
-  }
-
-  private String formatRowKey(String id) {
-    String rowKey = sessionName + id;
-    return rowKey.getBytes(UTF_8).length <= Limits.MAX_KEY_LENGTH
-        ? rowKey
-        : sessionName + "#" + OrderReport.computeDigest(id);
   }
 
   private Map<String, TrackedOrder> getOrders(long book) {

@@ -161,6 +161,8 @@ final class StatementApplier {
                 Objects.requireNonNull(begunStates.get(book)),
                 new Statement(cursorMs, List.copyOf(part.ordersByKey.values()), part.executions));
           });
+      // A stale statement releases nothing, so the index may have two orders with one id.
+      parts.forEach((book, part) -> orders.preferOrders(book, part.ordersByKey.keySet()));
     }
   }
 
@@ -242,7 +244,10 @@ final class StatementApplier {
   private void addExecution(VenueReport entry, BookStatement part) {
     TrackedOrder order = part.ordersByVenueId.get(entry.getVenueOrderId());
     order = order != null ? order : orders.findListedOrder(entry);
-    part.executions.add(entry.createExecution(order != null ? order.rowKey() : ""));
+    OrderReport.Builder execution =
+        entry.createExecution(order != null ? order.rowKey() : "").toBuilder();
+    part.executions.add(
+        execution.setClientOrderId(Objects.requireNonNullElse(entry.findClientId(), "")).build());
   }
 
   private void applyPart(long book, long generation, SourceState begunState, Statement statement) {

@@ -21,6 +21,10 @@ final class SuspendingGateway {
     try (Grid grid = GatewayMain.joinGrid(Path.of(args[0]), true)) {
       UpdateInterceptor interceptor =
           (name, update) -> {
+            if (name.equals("risk.check_entry")) {
+              // It writes nothing, and its events would fill a pipe that the test is not reading.
+              return update.call();
+            }
             printEvent(name + " STARTED", args[2]);
             UpdateResult<?> result = update.call();
             switch (result.value()) {

@@ -25,6 +25,13 @@ import io.stategrid.Table;
  * @param dueCount the number of those that precede the current statement
  * @param reportWriterId the sender of the last numbered report
  * @param reportNumber its {@link OrderReport#number}
+ * @param begunStatementId the id of the last statement, unless a new cutoff has voided it
+ * @param earliestLiveTimeMs the earliest time of a live trade since that statement's begin, or 0
+ * @param formerCursorMs while {@code cursorMs} is 0, the time from which a stored trade may lack an
+ *     amendment; or 0
+ * @param lastFileTimeMs the time of the last complete statement from a file, or 0
+ * @param clockLeadMs the most by which a live report's time has been ahead of the wall time
+ * @param resumed whether the source has resumed since {@code suspendTimeMs}
  */
 record BookSource(
     boolean suspended,
@@ -43,7 +50,13 @@ record BookSource(
     long unlistedCount,
     long dueCount,
     long reportWriterId,
-    long reportNumber) {
+    long reportNumber,
+    long begunStatementId,
+    long earliestLiveTimeMs,
+    long formerCursorMs,
+    long lastFileTimeMs,
+    long clockLeadMs,
+    boolean resumed) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -65,4 +78,11 @@ record BookSource(
 
   static final LongField<BookSource> REPORT_WRITER_ID = SCHEMA.getLongField("reportWriterId");
   static final LongField<BookSource> REPORT_NUMBER = SCHEMA.getLongField("reportNumber");
+  static final LongField<BookSource> BEGUN_STATEMENT_ID = SCHEMA.getLongField("begunStatementId");
+  static final LongField<BookSource> EARLIEST_LIVE_TIME_MS =
+      SCHEMA.getLongField("earliestLiveTimeMs");
+  static final LongField<BookSource> FORMER_CURSOR_MS = SCHEMA.getLongField("formerCursorMs");
+  static final LongField<BookSource> LAST_FILE_TIME_MS = SCHEMA.getLongField("lastFileTimeMs");
+  static final LongField<BookSource> CLOCK_LEAD_MS = SCHEMA.getLongField("clockLeadMs");
+  static final BooleanField<BookSource> RESUMED = SCHEMA.getBooleanField("resumed");
 }

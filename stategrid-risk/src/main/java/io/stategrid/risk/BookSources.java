@@ -13,6 +13,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Registers, suspends and resumes the sources of a book. */
 final class BookSources {
@@ -30,6 +31,9 @@ final class BookSources {
     static final LongField<Lease> EPOCH = TABLE.getSchema().getLongField("lossEpoch");
     static final long KEY = 0;
   }
+
+  /** Ends the key of the row that keeps a removed source's cursor. No name contains it. */
+  private static final String REMOVED_SUFFIX = "\n";
 
   private BookSources() {}
 
@@ -83,6 +87,13 @@ final class BookSources {
     if (isSuspended) {
       suspendSource(context, source, context.getWallTimeMs());
     } else {
+      discardCursor(source);
+      long cursorMs = source.getLong(BookSource.FORMER_CURSOR_MS);
+      if (cursorMs != 0) {
+        context
+            .getRow(BookSource.TABLE, name + REMOVED_SUFFIX)
+            .setLong(BookSource.FORMER_CURSOR_MS, cursorMs);
+      }
       source.delete();
       saveSources(context);
     }
@@ -109,6 +120,7 @@ final class BookSources {
 
   static void resumeSource(ProcessorContext context, Row<BookSource> source, boolean hasLease) {
     source.setBoolean(SUSPENDED, false);
+    source.setBoolean(BookSource.RESUMED, true);
     source.setLong(
         LEASE_EXPIRY_MS,
         hasLease
@@ -131,18 +143,47 @@ final class BookSources {
   static List<String> listNames(ProcessorContext context) {
     List<String> names = new ArrayList<>();
     context.forEachRow(BookSource.TABLE, source -> names.add(source.getStringKey()));
+    names.removeIf(name -> name.endsWith(REMOVED_SUFFIX));
     names.sort(null);
     return names;
   }
 
-  /** Returns the longest of the sorted {@code names} that qualifies {@code orderId}, or "". */
+  /** Returns the longest of {@code names} that qualifies {@code orderId}, or "". */
   static String findOwner(List<String> names, String orderId) {
-    for (String name : names.reversed()) {
-      if (hasPrefix(orderId, name)) {
-        return name;
+    return findOwner(names::contains, orderId, 1);
+  }
+
+  /** Returns whether {@code name} qualifies {@code orderId}, and no source with a longer name. */
+  static boolean isOwner(Predicate<String> isSource, String name, String orderId) {
+    return hasPrefix(orderId, name) && findOwner(isSource, orderId, name.length() + 1).isEmpty();
+  }
+
+  static boolean isOwner(ProcessorContext context, String name, String orderId) {
+    return isOwner(other -> context.getRow(BookSource.TABLE, other).exists(), name, orderId);
+  }
+
+  private static String findOwner(Predicate<String> isSource, String orderId, int minLength) {
+    for (int length = orderId.length() - 1; length >= minLength; length--) {
+      char separator = orderId.charAt(length);
+      if ((separator == '/' || separator == '#') && isSource.test(orderId.substring(0, length))) {
+        return orderId.substring(0, length);
       }
     }
     return "";
+  }
+
+  /** Sets a time for which 0 stands for none to {@code timeMs}, if that is earlier. */
+  static void lowerTimeMs(Row<BookSource> source, LongField<BookSource> field, long timeMs) {
+    if (source.getLong(field) == 0 || timeMs < source.getLong(field)) {
+      source.setLong(field, timeMs);
+    }
+  }
+
+  private static void discardCursor(Row<BookSource> source) {
+    if (source.getLong(BookSource.CURSOR_MS) != 0) {
+      source.setLong(BookSource.FORMER_CURSOR_MS, source.getLong(BookSource.CURSOR_MS));
+      source.setLong(BookSource.CURSOR_MS, 0);
+    }
   }
 
   static boolean hasPrefix(String orderId, String name) {
@@ -157,6 +198,13 @@ final class BookSources {
       source.setBoolean(BookSource.UPGRADED, BookUpgrade.isUpgraded(context));
       source.setLong(LOSS_EPOCH, context.getLossEpoch());
       markSuspended(context, source, 0);
+      Row<BookSource> removed = context.getRow(BookSource.TABLE, name + REMOVED_SUFFIX);
+      if (removed.exists()) {
+        source.setLong(BookSource.FORMER_CURSOR_MS, removed.getLong(BookSource.FORMER_CURSOR_MS));
+        // The new row does not count the trades that no statement had listed.
+        source.setLong(BookSource.CUTOFF_STATEMENT_ID, source.getLong(STATEMENT_ID));
+        removed.delete();
+      }
     }
   }
 
@@ -174,7 +222,7 @@ final class BookSources {
     long cutoffMs = ImportCutoff.getTimeMs(context);
     if (cutoffMs < source.getLong(CUTOFF_MS)) {
       // No statement may have listed the executions between the two cutoffs.
-      source.setLong(BookSource.CURSOR_MS, 0);
+      discardCursor(source);
       markSuspended(context, source, 0);
     }
     if (cutoffMs != source.getLong(CUTOFF_MS)) {
@@ -183,12 +231,14 @@ final class BookSources {
       source.setLong(CUTOFF_MS, cutoffMs);
       source.setLong(BookSource.CUTOFF_STATEMENT_ID, source.getLong(STATEMENT_ID));
       source.setLong(BookSource.UNLISTED_COUNT, 0);
+      source.setLong(BookSource.BEGUN_STATEMENT_ID, 0);
     }
     return statementId != source.getLong(STATEMENT_ID);
   }
 
   private static void markSuspended(ProcessorContext context, Row<BookSource> source, long timeMs) {
     source.setBoolean(SUSPENDED, true);
+    source.setBoolean(BookSource.RESUMED, source.getBoolean(BookSource.RESUMED) && timeMs == 0);
     source.setLong(LEASE_EXPIRY_MS, Long.MAX_VALUE);
     source.setLong(SUSPEND_TIME_MS, Math.max(source.getLong(SUSPEND_TIME_MS), timeMs));
     advanceStatementId(context, source);

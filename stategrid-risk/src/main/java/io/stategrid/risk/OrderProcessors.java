@@ -124,6 +124,7 @@ final class OrderProcessors {
     OrderRows.initializeState(context, order, request.instrument(), quantity > 0, request.price());
     OrderRows.setLimitPrice(order, request.price());
     order.setBoolean(OrderState.RESERVED, true);
+    order.setLong(OrderState.GRANT_TIME_MS, context.getWallTimeMs());
     order.setLong(OrderState.LEAVES, Math.absExact(quantity));
     order.setLong(OrderState.RESERVATION_TOKEN, token);
     if (!request.legs().isEmpty()) {

@@ -113,10 +113,14 @@ record OrderRecord(
     boolean precedesCheck =
         state.getInt(OrderState.SIDE) != 0
             && state.getLong(OrderState.FIRST_SEQUENCE) <= bookSequence;
+    if (!precedesCheck && !isCompatible(state) && isUnreportedFill(state)) {
+      BookRows.haltBook(context); // As if the fill had followed this record.
+    }
     if (state.getBoolean(OrderState.RESERVED) || precedesCheck || !isCompatible(state)) {
       orderId += "#" + holderId + "/" + number;
       state = OrderRows.getState(context, orderId);
     }
+    TradeTimes.recordLateGrant(context, state, timeMs);
     storeOrder(
         context, orderId, state, Math.abs(order.quantity()) - state.getLong(OrderState.BOOKED));
   }
@@ -147,6 +151,13 @@ record OrderRecord(
     if (!state.getBoolean(OrderState.RESERVED)) {
       storeOrder(context, order.orderId(), state, Math.absExact(order.quantity()));
     }
+  }
+
+  /** Returns whether only the trade processor has written the state. */
+  private static boolean isUnreportedFill(Row<OrderState> state) {
+    return !state.getBoolean(OrderState.RESERVED)
+        && state.getLong(OrderState.STATEMENT_ID) == 0
+        && state.getLong(OrderState.BOOKED) != 0;
   }
 
   private boolean isCompatible(Row<OrderState> state) {

@@ -194,6 +194,13 @@ final class OrderRows {
       target.setString(OrderState.LEGS, source.getString(OrderState.LEGS));
       target.setLong(OrderState.DECLARED_QUANTITY, source.getLong(OrderState.DECLARED_QUANTITY));
     }
+    target.setLong(OrderState.GRANT_TIME_MS, source.getLong(OrderState.GRANT_TIME_MS));
+    target.setLong(OrderState.EXCLUDED_QUANTITY, source.getLong(OrderState.EXCLUDED_QUANTITY));
+    target.setLong(OrderState.AMENDMENT_TIME_MS, source.getLong(OrderState.AMENDMENT_TIME_MS));
+    target.setLong(OrderState.LISTED_STATEMENT_ID, source.getLong(OrderState.LISTED_STATEMENT_ID));
+    target.setBoolean(OrderState.PROVISIONAL, source.getBoolean(OrderState.PROVISIONAL));
+    target.setBoolean(
+        OrderState.HAS_INITIAL_STATUS, source.getBoolean(OrderState.HAS_INITIAL_STATUS));
     if (source.getLength(OrderState.CLIENT_ORDER_ID) > 0) {
       target.setString(OrderState.CLIENT_ORDER_ID, source.getString(OrderState.CLIENT_ORDER_ID));
     }

@@ -55,6 +55,12 @@ import java.time.Duration;
  * @param legs the {@link OrderArguments#legs} of its reservation
  * @param declaredQuantity the order's quantity to which those of {@code legs} refer
  * @param firstSequence the book's update counter at the first write of the order, or 0
+ * @param grantTimeMs the wall time of its reservation, which no fill precedes; or 0
+ * @param excludedQuantity the signed fills that a cutoff has excluded before an allowance's record
+ * @param amendmentTimeMs the venue's time of the newest bust or correction in a statement, or 0
+ * @param listedStatementId the last statement that has listed it, or 0
+ * @param provisional whether its only reports during {@code statementId} are delayed statuses
+ * @param hasInitialStatus whether a live report has acknowledged it without fills
  */
 public record OrderState(
     long instrument,
@@ -94,7 +100,13 @@ public record OrderState(
     boolean hasLimitPrice,
     String legs,
     long declaredQuantity,
-    long firstSequence) {
+    long firstSequence,
+    long grantTimeMs,
+    long excludedQuantity,
+    long amendmentTimeMs,
+    long listedStatementId,
+    boolean provisional,
+    boolean hasInitialStatus) {
   /** How long a closed order is remembered. */
   public static final Duration CLOSED_RETENTION = Duration.ofDays(7);
 
@@ -137,4 +149,11 @@ public record OrderState(
   static final BytesField<OrderState> LEGS = SCHEMA.getBytesField("legs");
   static final LongField<OrderState> DECLARED_QUANTITY = SCHEMA.getLongField("declaredQuantity");
   static final LongField<OrderState> FIRST_SEQUENCE = SCHEMA.getLongField("firstSequence");
+  static final LongField<OrderState> GRANT_TIME_MS = SCHEMA.getLongField("grantTimeMs");
+  static final LongField<OrderState> EXCLUDED_QUANTITY = SCHEMA.getLongField("excludedQuantity");
+  static final LongField<OrderState> AMENDMENT_TIME_MS = SCHEMA.getLongField("amendmentTimeMs");
+  static final LongField<OrderState> LISTED_STATEMENT_ID = SCHEMA.getLongField("listedStatementId");
+  static final BooleanField<OrderState> PROVISIONAL = SCHEMA.getBooleanField("provisional");
+  static final BooleanField<OrderState> HAS_INITIAL_STATUS =
+      SCHEMA.getBooleanField("hasInitialStatus");
 }

@@ -4,11 +4,13 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
+import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.SourceStep.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 
 /**
@@ -82,7 +86,11 @@ public final class Reconciler {
    * Returns whether the book has this source. Unlike the other methods, it does not register it.
    */
   public boolean isRegistered(long book) {
-    ReadStatus status = grid.get(BookSource.TABLE, book, source).status();
+    return isRegistered(book, source);
+  }
+
+  private boolean isRegistered(long book, String name) {
+    ReadStatus status = grid.get(BookSource.TABLE, book, name).status();
     if (status == ReadStatus.UNAVAILABLE) {
       throw new GridException("cannot read the sources of book=" + book);
     }
@@ -111,7 +119,8 @@ public final class Reconciler {
 
   /**
    * Books the missing executions, replaces the source's orders, and resumes it. An order with a
-   * live report since {@code begun} keeps that report's state.
+   * live report since {@code begun} keeps that report's state. A statement whose executions
+   * contradict the booked ones changes nothing.
    *
    * @param begun the result of {@link #beginStatement}
    */
@@ -131,18 +140,48 @@ public final class Reconciler {
       return new StatementResult(
           RiskStatus.UNKNOWN_TERMS, String.valueOf(exception.getMessage()), List.of());
     }
-    StatementEntries entries =
-        new StatementEntries(
-            begun.cutoffMs(),
-            reports ->
-                applyAll(
-                    reports,
-                    report ->
-                        grid.updateAsync(
-                            model.getOrderReportProcessor(),
-                            book,
-                            report.withSender(source, senderId, statementId))));
-    StatementResult result = entries.applyEntries(statement);
+    StatementEntries entries = new StatementEntries(statement, begun.cutoffMs());
+    UnaryOperator<OrderReport> signer = report -> report.withSender(source, senderId, statementId);
+    entries.checkEntries(reports ->
+        awaitAll(
+                reports,
+                report ->
+                    grid.updateAsync(model.getEntryCheckProcessor(), book, signer.apply(report)))
+            .stream()
+            .map(Reconciler::getCheck)
+            .toList());
+    if (entries.getResult().status() != RiskStatus.APPLIED) {
+      return entries.getResult();
+    }
+    boolean isFile = senderId == 0;
+    // Only a new execution can be a booked one under another id.
+    long fromMs =
+        !entries.hasNewExecution()
+            ? Long.MAX_VALUE
+            : Math.max(1, isFile ? statement.getFirstTimeMs() : begun.fromMs());
+    SourceState coverage =
+        applyStep(
+            book,
+            new SourceStep(
+                Kind.CHECK_COVERAGE,
+                source,
+                senderId,
+                statementId,
+                fromMs,
+                "",
+                entries.countRequiredExecutions(fromMs)));
+    if (coverage.status() != RiskStatus.APPLIED) {
+      return new StatementResult(coverage.status(), coverage.detail(), List.of());
+    }
+    if (!isFile && entries.mayPrecedeAmendment()) {
+      applyStep(book, new SourceStep(Kind.INVALIDATE, source, senderId, statementId, 0, ""));
+    }
+    entries.applyEntries(reports ->
+        applyAll(
+            reports,
+            report ->
+                grid.updateAsync(model.getOrderReportProcessor(), book, signer.apply(report))));
+    StatementResult result = entries.getResult();
     if (result.status() != RiskStatus.APPLIED && result.status() != RiskStatus.HALTED) {
       return result;
     }
@@ -204,15 +243,40 @@ public final class Reconciler {
    * changed since. The grid must copy {@link OpenOrder#TABLE}.
    */
   public Map<String, OrderState> listOpenOrders(long book) {
-    List<Row<OrderState>> rows = new ArrayList<>();
+    List<String> orderIds = new ArrayList<>();
     grid.scan(book, OpenOrder.TABLE)
-        .forEachRow(
-            OpenOrder.TABLE,
-            (_, order) -> {
-              if (BookSources.hasPrefix(order.getStringKey(), source)) {
-                rows.add(OrderState.OPEN_TABLE.newRow().setKey(order.getStringKey()));
-              }
-            });
+        .forEachRow(OpenOrder.TABLE, (_, order) -> orderIds.add(order.getStringKey()));
+    Map<String, Boolean> registrations = new HashMap<>();
+    Predicate<String> isSource =
+        name -> registrations.computeIfAbsent(name, _ -> isRegistered(book, name));
+    orderIds.removeIf(id -> !BookSources.isOwner(isSource, source, id));
+    return readOrders(book, OrderState.OPEN_TABLE, orderIds);
+  }
+
+  /**
+   * Gives each entry of a file the id of the stored order with its {@link
+   * OrderReport#venueOrderId}, which a replacement does not change. Any other order gets an id that
+   * no stored or listed order has. The grid must copy {@link OpenOrder#TABLE}.
+   *
+   * @param asOfMs the time for {@link #applyPastStatement}
+   */
+  public List<OrderReport> resolveOrderIds(long book, long asOfMs, List<OrderReport> entries) {
+    Map<String, OrderState> openOrders = listOpenOrders(book);
+    List<String> endedIds = new ArrayList<>();
+    SourceState page;
+    do {
+      String lastId = endedIds.isEmpty() ? "" : endedIds.getLast();
+      page = applyStep(book, new SourceStep(Kind.LIST_ENDED_ORDERS, source, 0, 0, asOfMs, lastId));
+    } while (page.hasRemainingWork()
+        && endedIds.addAll(List.of(page.detail().split(SourceState.ID_SEPARATOR, -1))));
+    Map<String, OrderState> orders = readOrders(book, OrderState.CLOSED_TABLE, endedIds);
+    orders.putAll(openOrders);
+    return OrderIds.resolveEntries(source, orders, entries);
+  }
+
+  private Map<String, OrderState> readOrders(
+      long book, Table<OrderState> table, List<String> orderIds) {
+    List<Row<OrderState>> rows = orderIds.stream().map(id -> table.newRow().setKey(id)).toList();
     Iterator<ReadStatus> statuses = awaitAll(rows, row -> grid.readAsync(book, row)).iterator();
     Map<String, OrderState> ordersById = new LinkedHashMap<>();
     for (Row<OrderState> row : rows) {
@@ -296,6 +360,12 @@ public final class Reconciler {
 
   private SourceState applyStep(long book, SourceStep step) {
     return grid.update(model.getSourceProcessor(), book, step).getValueOrThrow();
+  }
+
+  /** A check always ends as rejected. */
+  private static EntryCheck getCheck(UpdateResult<EntryCheck> result) {
+    EntryCheck check = result.value();
+    return check != null ? check : result.getValueOrThrow();
   }
 
   private static <T, R> List<R> applyAll(

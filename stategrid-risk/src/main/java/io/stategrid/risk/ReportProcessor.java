@@ -20,17 +20,8 @@ final class ReportProcessor {
       result.set(new ReportOutcome(executions.compareCopy(context, report), false, false));
       return;
     }
+    checkReport(context, report);
     String orderId = report.orderId();
-    if (!orderId.isEmpty() && !BookSources.hasPrefix(orderId, report.source())) {
-      throw new IllegalArgumentException(
-          "orderId=%s must start with source=%s and / or #".formatted(orderId, report.source()));
-    }
-    if (!Valuation.knowsTerms(context, report.instrument())) {
-      // An accepted loss has removed them. The sender suspends its source, as for any invalid
-      // report.
-      throw new IllegalArgumentException(
-          "the book lacks the terms of instrument=" + report.instrument());
-    }
     Row<BookSource> source = BookSources.getSource(context, report.source());
     RiskStatus numberStatus = advanceNumber(source, report);
     if (numberStatus != RiskStatus.APPLIED) {
@@ -56,6 +47,34 @@ final class ReportProcessor {
     }
     boolean hasHalted = limit.getBoolean(BookLimit.HALTED) != wasHalted;
     result.set(createOutcome(context, source, orderId, hasHalted ? RiskStatus.HALTED : status));
+  }
+
+  /** Tells what {@link #applyReport} would do with a statement's entry, and writes nothing. */
+  void checkEntry(
+      ProcessorContext context, Value<OrderReport> arguments, Value<EntryCheck> result) {
+    OrderReport entry = arguments.get();
+    checkReport(context, entry);
+    result.set(
+        entry.isExecution()
+            ? executions.checkExecution(
+                context, BookSources.getSource(context, entry.source()), entry)
+            : new EntryCheck(RiskStatus.APPLIED, false, 0));
+    context.reject();
+  }
+
+  private static void checkReport(ProcessorContext context, OrderReport report) {
+    String orderId = report.orderId();
+    if (!orderId.isEmpty() && !BookSources.isOwner(context, report.source(), orderId)) {
+      throw new IllegalArgumentException(
+          "orderId=%s must start with source=%s and / or #, and with no longer name of a source"
+              .formatted(orderId, report.source()));
+    }
+    if (!Valuation.knowsTerms(context, report.instrument())) {
+      // An accepted loss has removed them. The sender suspends its source, as for any invalid
+      // report.
+      throw new IllegalArgumentException(
+          "the book lacks the terms of instrument=" + report.instrument());
+    }
   }
 
   private static ReportOutcome createOutcome(
@@ -96,16 +115,20 @@ final class ReportProcessor {
       ProcessorContext context, Row<BookSource> source, OrderReport report, Booking booking) {
     RiskStatus status = booking.status();
     boolean isSettled = status == RiskStatus.APPLIED || status == RiskStatus.DUPLICATE;
+    long leadMs = report.timeMs() - context.getWallTimeMs();
+    if (leadMs > source.getLong(BookSource.CLOCK_LEAD_MS)
+        && leadMs <= TradeTimes.CLOCK_TOLERANCE_MS) {
+      source.setLong(BookSource.CLOCK_LEAD_MS, leadMs);
+    }
     if (report.orderId().isEmpty()) {
       isSettled = status == RiskStatus.DUPLICATE;
+    } else if (status == RiskStatus.DUPLICATE) {
+      isSettled =
+          ReportedOrders.applyDuplicate(context, source, report, booking.isFirstLiveReport());
     } else if (isSettled) {
       Row<OrderState> order = OrderRows.getState(context, report.orderId());
-      if (status == RiskStatus.DUPLICATE) {
-        isSettled = !ReportedOrders.hasNewerTotals(order, report);
-      } else {
-        isSettled = ReportedOrders.applyReport(context, source, order, report, booking.quantity());
-        OrderRows.saveState(context, report.orderId(), order);
-      }
+      isSettled = ReportedOrders.applyReport(context, source, order, report, booking.quantity());
+      OrderRows.saveState(context, report.orderId(), order);
     }
     if (isSettled) {
       return status;
@@ -118,6 +141,12 @@ final class ReportProcessor {
   private static RiskStatus applyEntry(
       ProcessorContext context, Row<BookSource> source, OrderReport entry, Booking booking) {
     boolean isSuspended = source.getBoolean(BookSource.SUSPENDED);
+    if (booking.status() == RiskStatus.DUPLICATE && booking.quantity() != 0 && isSuspended) {
+      Row<OrderState> order = OrderRows.getState(context, entry.orderId());
+      StatementOrders.addExecution(context, source, order, entry, booking.quantity());
+      OrderRows.saveState(context, entry.orderId(), order);
+      BookRows.incrementSequence(context);
+    }
     if (booking.status() != RiskStatus.APPLIED || !(isSuspended || entry.isExecution())) {
       return booking.status();
     }
@@ -128,7 +157,7 @@ final class ReportProcessor {
     if (!entry.orderId().isEmpty()) {
       Row<OrderState> order = OrderRows.getState(context, entry.orderId());
       if (entry.isExecution()) {
-        StatementOrders.addExecution(order, entry, booking.quantity());
+        StatementOrders.addExecution(context, source, order, entry, booking.quantity());
         SpreadLegs.addReport(context, order, entry, booking.quantity());
       } else {
         StatementOrders.applyListedOrder(context, source, order, entry);

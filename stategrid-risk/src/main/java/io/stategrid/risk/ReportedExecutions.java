@@ -1,14 +1,16 @@
 package io.stategrid.risk;
 
 import static io.stategrid.risk.TradeProcessors.AMENDMENT_TIME_MS;
+import static io.stategrid.risk.TradeProcessors.AWAITS_REPORT;
 import static io.stategrid.risk.TradeProcessors.BOOKED;
 import static io.stategrid.risk.TradeProcessors.BUSTED;
 import static io.stategrid.risk.TradeProcessors.INSTRUMENT;
+import static io.stategrid.risk.TradeProcessors.LACKS_ORDER;
 import static io.stategrid.risk.TradeProcessors.QUANTITY;
 import static io.stategrid.risk.TradeProcessors.REPORTED_QUANTITY;
-import static io.stategrid.risk.TradeProcessors.STATEMENT_ID;
 import static io.stategrid.risk.TradeProcessors.TIME_MS;
 import static io.stategrid.risk.TradeProcessors.TRADE_ID;
+import static io.stategrid.risk.TradeProcessors.VERSIONS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stategrid.Limits;
@@ -17,6 +19,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.risk.TradeProcessors.Trade;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 
 /** Books each execution of a source once, under {@code SOURCE/TRADE_DATE/EXECUTION_ID}. */
@@ -24,9 +27,15 @@ final class ReportedExecutions {
   /**
    * The effect of an execution.
    *
-   * @param quantity the signed change of its trade's quantity
+   * @param quantity the signed change of its trade's quantity. For a duplicate in a statement, it
+   *     is the quantity that was booked without an order.
+   * @param isFirstLiveReport whether it is a duplicate of a trade that only statements have listed
    */
-  record Booking(RiskStatus status, long quantity) {}
+  record Booking(RiskStatus status, long quantity, boolean isFirstLiveReport) {
+    Booking(RiskStatus status, long quantity) {
+      this(status, quantity, false);
+    }
+  }
 
   private static final Booking DUPLICATE = new Booking(RiskStatus.DUPLICATE, 0);
   private static final Booking UNKNOWN_TRADE = new Booking(RiskStatus.UNKNOWN_TRADE, 0);
@@ -34,6 +43,8 @@ final class ReportedExecutions {
 
   /** Leaves room for {@link StringKeys#appendLeg}. */
   private static final int MAX_ID_LENGTH = Limits.MAX_KEY_LENGTH - 22;
+
+  private static final String SUMMARY_SUFFIX = "\0M";
 
   private final Table<Trade> tradeTable;
   private final long retentionMs;
@@ -52,6 +63,23 @@ final class ReportedExecutions {
         : bookTrade(context, source, report, sequence);
   }
 
+  /** Books a statement's execution. The caller rejects the update. */
+  EntryCheck checkExecution(ProcessorContext context, Row<BookSource> source, OrderReport entry) {
+    Row<Trade> trade = getRow(context, entry, findTradeId(context, entry));
+    boolean isDue = !entry.isAmendment() && StatementCoverage.isDue(source, trade);
+    TradeVersions versions = new TradeVersions(trade);
+    long requiredTimeMs = 0;
+    if (!entry.isAmendment()) {
+      requiredTimeMs = StatementCoverage.getRequiredTradeTimeMs(source, trade);
+    } else if (versions.isNewest(entry)) {
+      requiredTimeMs = StatementCoverage.getRequiredAmendmentTimeMs(source, trade);
+    }
+    RiskStatus status = bookExecution(context, source, entry, 1).status();
+    // Without the statement's earlier entries, a stored amendment can seem to move.
+    boolean isStored = status == RiskStatus.APPLIED && versions.hasAmendment(entry);
+    return new EntryCheck(isStored ? RiskStatus.DUPLICATE : status, isDue, requiredTimeMs);
+  }
+
   /** Returns {@code DUPLICATE} if any source or the position file has the copy's execution. */
   RiskStatus compareCopy(ProcessorContext context, OrderReport copy) {
     boolean isBust = copy.type() == ReportType.BUST;
@@ -67,27 +95,14 @@ final class ReportedExecutions {
         return RiskStatus.DUPLICATE;
       }
     }
-    return copy.isExecution() && copy.timeMs() >= ImportCutoff.getTimeMs(context)
+    return copy.isExecution()
+            && copy.timeMs() >= ImportCutoff.getCutoff(context, copy.instrument()).timeMs()
         ? RiskStatus.UNKNOWN_TRADE
         : RiskStatus.DUPLICATE;
   }
 
-  /** Returns the number of live trades that the source's current statement should have listed. */
-  static long countOmittedTrades(ProcessorContext context, Row<BookSource> source, String name) {
-    long[] count = {source.getLong(BookSource.DUE_COUNT)};
-    long fileTimeMs = source.getLong(BookSource.FILE_TIME_MS);
-    if (count[0] > 0 && fileTimeMs != 0) {
-      context.forEachRow(
-          TradeProcessors.READ_ONLY_TABLE,
-          trade -> {
-            if (isDue(source, trade)
-                && trade.getLong(TIME_MS) >= fileTimeMs
-                && BookSources.hasPrefix(trade.getStringKey(), name)) {
-              count[0]--;
-            }
-          });
-    }
-    return count[0];
+  static boolean isSummary(Row<Trade> trade) {
+    return trade.getStringKey().contains(SUMMARY_SUFFIX);
   }
 
   static Row<Trade> getRow(
@@ -97,7 +112,8 @@ final class ReportedExecutions {
       String tradeDate,
       String executionId,
       OrderReport report) {
-    String key = source + "/" + tradeDate + "/" + executionId + (report.isSummary() ? "\0M" : "");
+    String key =
+        source + "/" + tradeDate + "/" + executionId + (report.isSummary() ? SUMMARY_SUFFIX : "");
     byte[] bytes = key.getBytes(UTF_8);
     if (bytes.length > MAX_ID_LENGTH) {
       key = source + "/" + UUID.nameUUIDFromBytes(bytes);
@@ -118,12 +134,7 @@ final class ReportedExecutions {
       if (trade.getLength(TRADE_ID) > 0 || trade.getLong(REPORTED_QUANTITY) != quantity) {
         return ID_REUSED;
       }
-      if (report.statementId() != 0 && isUnlisted(source, trade)) {
-        OpenAmounts.addValue(source, BookSource.UNLISTED_COUNT, -1);
-        OpenAmounts.addValue(source, BookSource.DUE_COUNT, isDue(source, trade) ? -1 : 0);
-        trade.setLong(STATEMENT_ID, 0);
-      }
-      return DUPLICATE;
+      return repeatTrade(source, report, trade);
     }
     stored.migrateTrade(context, source, report, report.executionId(), trade);
     if (trade.getBoolean(BOOKED)) {
@@ -136,29 +147,73 @@ final class ReportedExecutions {
     if (!report.isSummary() && mayBeInPosition(context, source, report)) {
       return UNKNOWN_TRADE;
     }
+    return addTrade(context, source, report, trade, sequence);
+  }
+
+  private static Booking repeatTrade(Row<BookSource> source, OrderReport report, Row<Trade> trade) {
+    if (report.statementId() == 0) {
+      boolean isFirstLiveReport = trade.getBoolean(AWAITS_REPORT);
+      if (isFirstLiveReport) {
+        trade.setBoolean(AWAITS_REPORT, false);
+      }
+      return new Booking(RiskStatus.DUPLICATE, 0, isFirstLiveReport);
+    }
+    StatementCoverage.markListed(source, trade);
+    if (!trade.getBoolean(LACKS_ORDER) || report.orderId().isEmpty()) {
+      return DUPLICATE;
+    }
+    trade.setBoolean(LACKS_ORDER, false);
+    return new Booking(
+        RiskStatus.DUPLICATE, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
+  }
+
+  private Booking addTrade(
+      ProcessorContext context,
+      Row<BookSource> source,
+      OrderReport report,
+      Row<Trade> trade,
+      long sequence) {
+    boolean isLive = report.statementId() == 0;
+    long quantity = report.getSignedQuantity();
+    long grantTimeMs = ReportedOrders.findGrantTimeMs(context, report);
+    long latestMs = TradeTimes.getLatestTimeMs(context, report.timeMs(), grantTimeMs);
+    long cutoffMs = ImportCutoff.getCutoff(context, report.instrument()).timeMs();
     recordReport(trade, report);
-    trade.setLong(QUANTITY, quantity);
     trade.setBoolean(BOOKED, true);
+    trade.setBoolean(AWAITS_REPORT, !isLive);
+    trade.setBoolean(LACKS_ORDER, report.orderId().isEmpty());
     trade.setInt(TradeProcessors.ORDER_HASH, (int) report.venueOrderId());
     if (isBookedByOtherSource(context, report)) {
       BookRows.haltBook(context);
     }
-    if (!report.isSummary()) {
-      if (report.statementId() == 0 && report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)) {
-        trade.setLong(STATEMENT_ID, source.getLong(BookSource.STATEMENT_ID));
-        OpenAmounts.addValue(source, BookSource.UNLISTED_COUNT, 1);
-        // The next statement must start early enough to list it.
-        source.setLong(
-            BookSource.CURSOR_MS, Math.min(source.getLong(BookSource.CURSOR_MS), report.timeMs()));
-      }
-      changePosition(
-          context,
-          source,
-          report,
-          ImportCutoff.recordTrade(context, report.instrument(), quantity, report.timeMs()),
-          sequence);
+    // A bust that has preceded its trade assumed its own quantity. That stays the better value of
+    // a trade in the file, unless a statement also brings the corrections.
+    boolean replacesVersion =
+        trade.getLength(VERSIONS) > 0
+            ? !isLive || latestMs >= cutoffMs
+            : (report.timeMs() < cutoffMs) != (latestMs < cutoffMs);
+    long change = 0;
+    if (trade.getLength(VERSIONS) == 0) {
+      trade.setLong(QUANTITY, quantity);
     }
-    return new Booking(RiskStatus.APPLIED, quantity);
+    if (replacesVersion) {
+      TradeVersions versions = new TradeVersions(trade);
+      versions.setTrade(latestMs, quantity);
+      change = saveVersions(context, source, report, trade, versions, sequence);
+    }
+    if (!report.isSummary()) {
+      if (isLive && report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)) {
+        StatementCoverage.addLiveTrade(source, trade, report.timeMs());
+      }
+      if (source.getLong(BookSource.CURSOR_MS) == 0) {
+        BookSources.lowerTimeMs(source, BookSource.FORMER_CURSOR_MS, latestMs);
+      }
+      long addedQuantity =
+          TradeTimes.recordTrade(
+              context, report.instrument(), quantity, report.timeMs(), grantTimeMs);
+      changePosition(context, source, report, addedQuantity, sequence);
+    }
+    return new Booking(RiskStatus.APPLIED, Math.addExact(quantity, change));
   }
 
   /** Returns whether the trade may be a drop copy that is not marked as one. */
@@ -179,12 +234,8 @@ final class ReportedExecutions {
       ProcessorContext context, Row<BookSource> source, OrderReport report, long sequence) {
     boolean isBust = report.type() == ReportType.BUST;
     boolean isLive = report.statementId() == 0;
-    String tradeId = report.referenceId();
+    String tradeId = findTradeId(context, report);
     Row<Trade> trade = getRow(context, report, tradeId);
-    if (trade.getLength(TRADE_ID) > 0) {
-      tradeId = trade.getString(TRADE_ID);
-      trade = getRow(context, report, tradeId);
-    }
     stored.migrateTrade(context, source, report, tradeId, trade);
     Row<Trade> correction = isBust ? trade : getRow(context, report, report.executionId());
     boolean isKnown = isBust ? trade.getBoolean(BUSTED) : correction.getLong(TIME_MS) != 0;
@@ -202,8 +253,8 @@ final class ReportedExecutions {
       trade.setLong(INSTRUMENT, report.instrument());
       trade.setLong(QUANTITY, report.getSignedQuantity());
     }
-    if (isBust && isKnown) {
-      return StoredExecutions.mayHideCorrection(source, report, trade) ? UNKNOWN_TRADE : DUPLICATE;
+    if (isBust && isKnown && StoredExecutions.mayHideCorrection(source, report, trade)) {
+      return UNKNOWN_TRADE;
     }
     if (!isBust) {
       if (report.executionId().equals(tradeId)
@@ -216,34 +267,75 @@ final class ReportedExecutions {
       correction.setLong(QUANTITY, report.getSide());
       correction.setString(TRADE_ID, tradeId);
     }
-    // A statement repeats its corrections, because only their order tells equal times apart.
-    long newestTimeMs = trade.getLong(AMENDMENT_TIME_MS);
-    if ((isKnown && isLive)
-        || (!isBust && report.timeMs() < newestTimeMs)
-        || (trade.getBoolean(BUSTED) && (newestTimeMs == 0 || report.timeMs() == newestTimeMs))) {
+    TradeVersions versions = new TradeVersions(trade);
+    boolean isStored = versions.hasAmendment(report);
+    // An earlier release has booked the known amendments that have no version.
+    if (isStored
+        ? isLive
+        : isKnown || (trade.getBoolean(BUSTED) && trade.getLong(AMENDMENT_TIME_MS) == 0)) {
       return DUPLICATE;
     }
-    long quantity = isBust ? 0 : report.getSignedQuantity();
-    long change =
-        Math.subtractExact(quantity, trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY));
-    trade.setLong(AMENDMENT_TIME_MS, Math.max(newestTimeMs, report.timeMs()));
-    trade.setBoolean(BUSTED, quantity == 0);
-    if (quantity != 0) {
-      trade.setLong(QUANTITY, quantity); // Its sign is the row's side.
+    if (isBust) {
+      checkBustedQuantity(context, source, report, versions);
     }
-    if (isKnown && change == 0) {
-      return DUPLICATE;
+    versions.putAmendment(report);
+    long change = saveVersions(context, source, report, trade, versions, sequence);
+    if (change != 0 && report.orderId().isEmpty()) {
+      trade.setBoolean(LACKS_ORDER, true);
     }
-    if (!report.isSummary()) {
-      changePosition(
-          context,
-          source,
-          report,
-          ImportCutoff.recordAmendment(
-              context, report.instrument(), change, report.timeMs(), trade.getLong(TIME_MS)),
-          sequence);
+    return isStored && change == 0 ? DUPLICATE : new Booking(RiskStatus.APPLIED, change);
+  }
+
+  /** An amendment may name an earlier correction instead of its trade. */
+  private String findTradeId(ProcessorContext context, OrderReport report) {
+    if (!report.isAmendment()) {
+      return report.executionId();
     }
-    return new Booking(RiskStatus.APPLIED, change);
+    Row<Trade> reference = getRow(context, report, report.referenceId());
+    return reference.getLength(TRADE_ID) > 0 ? reference.getString(TRADE_ID) : report.referenceId();
+  }
+
+  /** A bust of a quantity that the trade never had shows a correction that the file may include. */
+  private static void checkBustedQuantity(
+      ProcessorContext context, Row<BookSource> source, OrderReport bust, TradeVersions versions) {
+    long cutoffMs = ImportCutoff.getCutoff(context, bust.instrument()).timeMs();
+    if (bust.tradeQuantity() == 0
+        || bust.isSummary()
+        || versions.hasQuantity(bust.getSignedQuantity())
+        || versions.getTradeTimeMs() >= cutoffMs
+        || bust.timeMs() < cutoffMs) {
+      return;
+    }
+    if (bust.statementId() == 0) {
+      BookSources.suspendSource(context, source, context.getWallTimeMs());
+    } else if (!versions.isListed(bust)) {
+      BookRows.haltBook(context);
+    }
+  }
+
+  /**
+   * Books the changes that follow the cutoff. Returns the signed change of the trade's quantity.
+   */
+  private static long saveVersions(
+      ProcessorContext context,
+      Row<BookSource> source,
+      OrderReport report,
+      Row<Trade> trade,
+      TradeVersions versions,
+      long sequence) {
+    long tradeTimeMs = versions.getTradeTimeMs();
+    long totalChange = 0;
+    for (Map.Entry<Long, Long> change : versions.saveVersions(trade).entrySet()) {
+      totalChange = Math.addExact(totalChange, change.getValue());
+      if (!report.isSummary()) {
+        long timeMs = Math.max(tradeTimeMs, change.getKey());
+        long quantity =
+            ImportCutoff.recordAmendment(
+                context, report.instrument(), change.getValue(), timeMs, tradeTimeMs);
+        changePosition(context, source, report, quantity, sequence);
+      }
+    }
+    return totalChange;
   }
 
   /**
@@ -258,16 +350,6 @@ final class ReportedExecutions {
                     < context.getWallTimeMs() - retentionMs);
     return report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)
         && (mayHaveExpired || StoredExecutions.mayBeImported(context, source, report));
-  }
-
-  private static boolean isUnlisted(Row<BookSource> source, Row<Trade> trade) {
-    return trade.getLong(STATEMENT_ID)
-        >= Math.max(1, source.getLong(BookSource.CUTOFF_STATEMENT_ID));
-  }
-
-  private static boolean isDue(Row<BookSource> source, Row<Trade> trade) {
-    return isUnlisted(source, trade)
-        && trade.getLong(STATEMENT_ID) < source.getLong(BookSource.STATEMENT_ID);
   }
 
   private static void recordReport(Row<Trade> row, OrderReport report) {

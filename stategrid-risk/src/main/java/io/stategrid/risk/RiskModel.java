@@ -246,6 +246,7 @@ public final class RiskModel {
   private final Processor<TradeArguments, RiskResult> tradeProcessor;
   private final Processor<TradeArguments, RiskResult> bustProcessor;
   private final Processor<OrderReport, ReportOutcome> reportProcessor;
+  private final Processor<OrderReport, EntryCheck> entryCheckProcessor;
   private final List<Table<?>> tables;
 
   /** Creates a model that remembers execution ids for 7 days. */
@@ -276,6 +277,10 @@ public final class RiskModel {
                 OrderReport.class,
                 ReportOutcome.class,
                 reports::applyReport)
+            .withReusedHandles();
+    entryCheckProcessor =
+        Processor.of(
+                "risk.check_entry", 1, OrderReport.class, EntryCheck.class, reports::checkEntry)
             .withReusedHandles();
     sourceProcessor =
         Processor.of(
@@ -353,6 +358,10 @@ public final class RiskModel {
     return reportProcessor;
   }
 
+  Processor<OrderReport, EntryCheck> getEntryCheckProcessor() {
+    return entryCheckProcessor;
+  }
+
   Processor<SourceStep, SourceState> getSourceProcessor() {
     return sourceProcessor;
   }
@@ -404,7 +413,8 @@ public final class RiskModel {
             fillProcessor,
             tradeProcessor,
             bustProcessor,
-            reportProcessor)
+            reportProcessor,
+            entryCheckProcessor)
         .forEach(builder::addProcessor);
     return builder;
   }

@@ -13,6 +13,8 @@ import java.util.List;
 
 /** Applies the steps of a {@link Reconciler}. Each is safe to repeat. */
 final class SourceProcessor {
+  private static final String STALE_DETAIL = "the source has changed during the statement";
+
   private final long executionRetentionMs;
 
   SourceProcessor(Duration executionRetention) {
@@ -47,6 +49,19 @@ final class SourceProcessor {
       case SETTLE_ORDER, COMPLETE -> {
         return continueStatement(context, source, step);
       }
+      case CHECK_COVERAGE -> {
+        return checkCoverage(context, source, step);
+      }
+      case INVALIDATE -> StatementOrders.invalidateStatement(context, source, step.statementId());
+      case LIST_ENDED_ORDERS -> {
+        List<String> orderIds = StatementOrders.listEndedOrders(context, source, step);
+        return createState(
+            context,
+            source,
+            RiskStatus.APPLIED,
+            !orderIds.isEmpty(),
+            String.join(SourceState.ID_SEPARATOR, orderIds));
+      }
       case CHECK, CONFIRM, CONFIRM_WITH_ORDERS, CONFIRM_LOSS -> {}
     }
     return createState(context, source, RiskStatus.APPLIED, false, "");
@@ -54,8 +69,11 @@ final class SourceProcessor {
 
   private SourceState beginStatement(
       ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    // A file has the venue's time, and the suspension the cluster's.
     long requiredTimeMs =
-        Math.max(source.getLong(BookSource.SUSPEND_TIME_MS), source.getLong(CURSOR_MS));
+        Math.max(
+            source.getLong(BookSource.SUSPEND_TIME_MS) + source.getLong(BookSource.CLOCK_LEAD_MS),
+            Math.max(source.getLong(CURSOR_MS), source.getLong(BookSource.LAST_FILE_TIME_MS)));
     if (step.writerId() != 0) {
       source.setLong(WRITER_ID, step.writerId());
     } else if (step.timeMs() < requiredTimeMs) {
@@ -68,6 +86,26 @@ final class SourceProcessor {
     source.setBoolean(BookSource.BEGUN, true);
     source.setLong(BookSource.FILE_TIME_MS, step.timeMs());
     source.setLong(BookSource.DUE_COUNT, source.getLong(BookSource.UNLISTED_COUNT));
+    source.setLong(BookSource.BEGUN_STATEMENT_ID, source.getLong(BookSource.STATEMENT_ID));
+    source.setLong(BookSource.EARLIEST_LIVE_TIME_MS, 0);
+    return createState(context, source, RiskStatus.APPLIED, false, "");
+  }
+
+  /** A statement that only a suspension has followed still passes, so that the next does less. */
+  private SourceState checkCoverage(
+      ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    if (source.getLong(BookSource.BEGUN_STATEMENT_ID) != step.statementId()) {
+      return createState(context, source, RiskStatus.STALE_STATEMENT, false, STALE_DETAIL);
+    }
+    long omittedCount =
+        StatementCoverage.countRequiredExecutions(context, source, step.timeMs())
+            - step.listedCount();
+    if (omittedCount > 0) {
+      String detail =
+          "the statement omits tradeCount=%d that are booked, or lists them under other ids"
+              .formatted(omittedCount);
+      return createState(context, source, RiskStatus.UNRECONCILED, false, detail);
+    }
     return createState(context, source, RiskStatus.APPLIED, false, "");
   }
 
@@ -75,8 +113,7 @@ final class SourceProcessor {
       ProcessorContext context, Row<BookSource> source, SourceStep step) {
     RiskStatus status = BookSources.checkStatement(source, step.statementId());
     if (status == RiskStatus.STALE_STATEMENT) {
-      return createState(
-          context, source, status, false, "the source has changed during the statement");
+      return createState(context, source, status, false, STALE_DETAIL);
     }
     if (status == RiskStatus.DUPLICATE) {
       return createState(context, source, RiskStatus.APPLIED, false, "");
@@ -91,19 +128,28 @@ final class SourceProcessor {
       return createState(
           context, source, status, true, String.join(SourceState.ID_SEPARATOR, orderIds));
     }
-    long omittedCount = ReportedExecutions.countOmittedTrades(context, source, step.source());
-    if (omittedCount > 0) {
-      String detail = "the statement omits tradeCount=%d that are booked".formatted(omittedCount);
-      return createState(context, source, RiskStatus.UNRECONCILED, false, detail);
-    }
     String difference = StatementOrders.describeDifference(context, step.source());
     if (!difference.isEmpty()) {
       return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
-    source.setLong(CURSOR_MS, Math.max(1, step.timeMs()));
+    advanceCursor(source, step.timeMs());
     BookSources.resumeSource(context, source, step.writerId() != 0);
     // The orders of a gateway that has not started yet keep the book unreconciled.
     return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
+  }
+
+  /** The next statement must list each live trade that this one did not have to. */
+  private static void advanceCursor(Row<BookSource> source, long cursorMs) {
+    long fileTimeMs = source.getLong(BookSource.FILE_TIME_MS);
+    if (fileTimeMs != 0) {
+      // Nothing says which clock has given a file its time.
+      cursorMs = Math.max(source.getLong(CURSOR_MS), fileTimeMs - TradeTimes.CLOCK_TOLERANCE_MS);
+      source.setLong(BookSource.LAST_FILE_TIME_MS, fileTimeMs);
+    }
+    long liveTimeMs = source.getLong(BookSource.EARLIEST_LIVE_TIME_MS);
+    source.setLong(
+        CURSOR_MS, Math.clamp(cursorMs, 1, liveTimeMs != 0 ? liveTimeMs : Long.MAX_VALUE));
+    source.setLong(BookSource.FORMER_CURSOR_MS, 0);
   }
 
   private SourceState confirmBook(ProcessorContext context, SourceStep step) {
@@ -148,6 +194,9 @@ final class SourceProcessor {
       String detail) {
     long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
     long cursorMs = source.getLong(CURSOR_MS);
+    if (cursorMs == 0) {
+      cursorMs = Math.min(cutoffMs, source.getLong(BookSource.FORMER_CURSOR_MS));
+    }
     // A correction before the cutoff changes no position, but decides what a later bust reverses.
     boolean mayHaveStoredTrades = context.getWallTimeMs() - cursorMs < executionRetentionMs;
     return new SourceState(

@@ -6,12 +6,20 @@ package io.stategrid.risk;
  * @param source empty for the steps of {@link Reconciler#confirmBook} and {@link
  *     Reconciler#confirmLoss}
  * @param writerId 0 for a statement from a file
- * @param timeMs the file's time for {@code BEGIN}, and {@link Statement#cursorMs} for {@code
- *     COMPLETE}
- * @param orderId the order of {@code SETTLE_ORDER}
+ * @param timeMs the file's time for {@code BEGIN}, {@link Statement#cursorMs} for {@code COMPLETE},
+ *     and the start of the compared time range for {@code CHECK_COVERAGE}
+ * @param orderId the order of {@code SETTLE_ORDER}; the last id so far for {@code
+ *     LIST_ENDED_ORDERS}
+ * @param listedCount for {@code CHECK_COVERAGE}, how many required executions the statement lists
  */
 record SourceStep(
-    Kind kind, String source, long writerId, long statementId, long timeMs, String orderId) {
+    Kind kind,
+    String source,
+    long writerId,
+    long statementId,
+    long timeMs,
+    String orderId,
+    long listedCount) {
   enum Kind {
     CHECK,
     RENEW,
@@ -22,7 +30,15 @@ record SourceStep(
     COMPLETE,
     CONFIRM,
     CONFIRM_WITH_ORDERS,
-    CONFIRM_LOSS
+    CONFIRM_LOSS,
+    CHECK_COVERAGE,
+    INVALIDATE,
+    LIST_ENDED_ORDERS
+  }
+
+  SourceStep(
+      Kind kind, String source, long writerId, long statementId, long timeMs, String orderId) {
+    this(kind, source, writerId, statementId, timeMs, orderId, 0);
   }
 
   SourceStep createOrderStep(String newOrderId) {

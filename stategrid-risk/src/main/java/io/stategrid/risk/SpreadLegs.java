@@ -9,6 +9,7 @@ import io.stategrid.Table;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -86,6 +87,7 @@ final class SpreadLegs {
   static boolean hasTimedOut(ProcessorContext context, String source) {
     boolean[] hasTimedOut = {false};
     if (BookRows.getLimitRow(context).getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+      List<String> names = BookSources.listNames(context);
       context.forEachRow(
           OrderState.OPEN_TABLE,
           order ->
@@ -93,7 +95,7 @@ final class SpreadLegs {
                   order.getBoolean(OrderState.LEGS_OVERDUE)
                       && context.getWallTimeMs() - order.getLong(OrderState.UPDATE_TIME_MS)
                           > LEG_TIMEOUT_MS
-                      && BookSources.hasPrefix(order.getStringKey(), source));
+                      && BookSources.findOwner(names, order.getStringKey()).equals(source));
     }
     return hasTimedOut[0];
   }

@@ -6,7 +6,7 @@ import java.util.List;
  * A venue's own record of one book, requested after {@link Reconciler#beginStatement}.
  *
  * @param cursorMs the next statement's {@link SourceState#fromMs}: no execution with an earlier
- *     time will follow this statement
+ *     time follows the list of orders
  * @param orders every working order
  * @param executions every trade, bust and correction since {@link SourceState#fromMs}, oldest first
  */
@@ -26,5 +26,9 @@ public record Statement(long cursorMs, List<OrderReport> orders, List<OrderRepor
             "execution=" + execution + " must be a trade, a bust or a correction");
       }
     }
+  }
+
+  long getFirstTimeMs() {
+    return executions.stream().mapToLong(OrderReport::timeMs).min().orElse(Long.MAX_VALUE);
   }
 }

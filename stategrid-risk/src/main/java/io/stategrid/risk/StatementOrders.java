@@ -1,9 +1,11 @@
 package io.stategrid.risk;
 
+import static io.stategrid.risk.OrderState.AMENDMENT_TIME_MS;
 import static io.stategrid.risk.OrderState.BOOKED;
 import static io.stategrid.risk.OrderState.COUNTED;
 import static io.stategrid.risk.OrderState.CUMULATIVE;
 import static io.stategrid.risk.OrderState.LEAVES;
+import static io.stategrid.risk.OrderState.LISTED_STATEMENT_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stategrid.Limits;
@@ -24,13 +26,44 @@ final class StatementOrders {
 
   static void applyListedOrder(
       ProcessorContext context, Row<BookSource> source, Row<OrderState> order, OrderReport entry) {
-    if (isCurrent(source, order) || order.getLong(OrderState.STATEMENT_ID) >= entry.statementId()) {
+    long statementId = entry.statementId();
+    if (order.getLong(LISTED_STATEMENT_ID) >= statementId) {
       return;
     }
-    if (!ReportedOrders.isSameOrder(order, entry)) {
+    boolean isFile = source.getLong(BookSource.FILE_TIME_MS) != 0;
+    boolean isSameOrder = ReportedOrders.isSameOrder(order, entry);
+    // A delayed status can be older than reports that were lost.
+    boolean isProvisional =
+        order.getBoolean(OrderState.PROVISIONAL)
+            && order.getLong(OrderState.STATEMENT_ID) == statementId
+            && isSameOrder
+            && !isFile;
+    if (isCurrent(source, order, statementId) && !isProvisional) {
+      if (BookSources.checkStatement(source, statementId) != RiskStatus.APPLIED) {
+        return;
+      }
+      // Two orders may have had this id, or a delayed status may be older than a file.
+      if (!isSameOrder
+          || (order.getBoolean(OrderState.PROVISIONAL) && exceedsOrder(entry, order))) {
+        invalidateStatement(context, source, statementId);
+        return;
+      }
+      markListed(order, entry);
+      if (entry.type() != ReportType.DELAYED_STATUS && followsGrants(source)) {
+        settleReplacement(context, source, order, entry);
+      }
+      return;
+    }
+    if (!isSameOrder) {
       ReportedOrders.startOrder(context, order, entry);
     }
-    ReportedOrders.markCurrent(source, order, entry.statementId());
+    ReportedOrders.markCurrent(source, order, statementId);
+    if (!isSameOrder) {
+      order.setLong(OrderState.UPDATE_TIME_MS, 0); // No live report has shown it.
+    }
+    boolean hasNewAmendment = isSameOrder && entry.timeMs() > order.getLong(AMENDMENT_TIME_MS);
+    markListed(order, entry);
+    order.setBoolean(OrderState.PROVISIONAL, false);
     ReportedOrders.applyTerms(order, entry);
     if (entry.type() != ReportType.DELAYED_STATUS) {
       OrderReplacements.applyReport(order, entry);
@@ -38,19 +71,34 @@ final class StatementOrders {
     }
     SpreadLegs.releaseSummaries(context, entry.orderId(), order);
     SpreadLegs.addReport(context, order, entry, 0);
+    if (hasNewAmendment && !isFile && order.getLong(CUMULATIVE) > order.getLong(BOOKED)) {
+      // The entry may precede it, and lack the quantity that it has returned.
+      invalidateStatement(context, source, statementId);
+    }
     acceptDifference(order);
   }
 
-  /** Counts an execution that only the statement has. Its list of orders sets the reservation. */
-  static void addExecution(Row<OrderState> order, OrderReport entry, long quantityChange) {
-    if (entry.leg() || !ReportedOrders.isSameOrder(order, entry)) {
+  /**
+   * Counts what a statement's execution has booked. The list of orders, or a newer live report,
+   * sets the reservation.
+   */
+  static void addExecution(
+      ProcessorContext context,
+      Row<BookSource> source,
+      Row<OrderState> order,
+      OrderReport entry,
+      long quantityChange) {
+    if (quantityChange == 0 || entry.leg() || !ReportedOrders.isSameOrder(order, entry)) {
       return;
     }
-    long leavesQuantity = order.getLong(LEAVES);
-    OrderRows.addUnreportedQuantity(order, quantityChange);
-    order.setLong(LEAVES, leavesQuantity);
+    // The totals stay those of the live reports, whose next one may be of this execution.
+    OpenAmounts.addValue(order, BOOKED, quantityChange * entry.getSide());
     if (entry.isAmendment()) {
-      order.setBoolean(COUNTED, false); // It may be newer than the list of orders.
+      order.setBoolean(COUNTED, false); // Any of the order's totals may precede it.
+      if (isCurrent(source, order, entry.statementId())
+          && entry.timeMs() >= order.getLong(OrderState.REPORT_TIME_MS)) {
+        invalidateStatement(context, source, entry.statementId());
+      }
     }
   }
 
@@ -59,11 +107,21 @@ final class StatementOrders {
     String orderId = step.orderId();
     Row<OrderState> order = OrderRows.getState(context, orderId);
     boolean isReleased = false;
-    if (BookSources.findOwner(BookSources.listNames(context), orderId).equals(step.source())) {
+    if (BookSources.isOwner(context, step.source(), orderId)) {
+      if (isAmbiguous(source, order)) {
+        invalidateStatement(context, source, step.statementId());
+        return false;
+      }
+      if (hasOmittedReplacement(source, order)) {
+        OrderReplacements.clearReplacement(order);
+      }
       if (!isCurrent(source, order)) {
         isReleased = order.getLong(LEAVES) > 0;
         ReportedOrders.markCurrent(source, order, step.statementId());
         OrderRows.endOrder(order);
+        if (hasAcceptableDifference(order)) {
+          order.setLong(CUMULATIVE, Math.max(0, order.getLong(BOOKED)));
+        }
         SpreadLegs.releaseSummaries(context, orderId, order);
       }
       acceptDifference(order);
@@ -89,12 +147,35 @@ final class StatementOrders {
           order -> {
             if ((!isCurrent(source, order)
                     || hasAcceptableDifference(order)
-                    || amendedIds.contains(order.getStringKey()))
+                    || amendedIds.contains(order.getStringKey())
+                    || hasOmittedReplacement(source, order)
+                    || isAmbiguous(source, order))
                 && BookSources.findOwner(names, order.getStringKey()).equals(sourceName)) {
               orderIds.add(order.getStringKey());
             }
           });
     }
+    return selectBatch(orderIds);
+  }
+
+  /** Returns the next ids of the source's orders that have ended since a file's time. */
+  static List<String> listEndedOrders(
+      ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    List<String> names = BookSources.listNames(context);
+    SortedSet<String> orderIds = new TreeSet<>();
+    context.forEachRow(
+        OrderState.CLOSED_TABLE,
+        order -> {
+          if (followsFile(source, order, step.timeMs())
+              && order.getStringKey().compareTo(step.orderId()) > 0
+              && BookSources.findOwner(names, order.getStringKey()).equals(step.source())) {
+            orderIds.add(order.getStringKey());
+          }
+        });
+    return selectBatch(orderIds);
+  }
+
+  private static List<String> selectBatch(SortedSet<String> orderIds) {
     List<String> batch = new ArrayList<>();
     int length = 0;
     for (String orderId : orderIds) {
@@ -128,11 +209,98 @@ final class StatementOrders {
     return differences.isEmpty() ? "" : differences.first();
   }
 
-  /** Returns whether the stored order is at least as new as the statement. */
+  /** Leaves the book to a later statement, unless this one has already ended. */
+  static void invalidateStatement(
+      ProcessorContext context, Row<BookSource> source, long statementId) {
+    if (BookSources.checkStatement(source, statementId) == RiskStatus.APPLIED) {
+      BookSources.suspendSource(context, source, 0);
+    }
+  }
+
+  private static boolean exceedsOrder(OrderReport entry, Row<OrderState> order) {
+    long difference = entry.cumulativeQuantity() - order.getLong(CUMULATIVE);
+    return difference > 0 || difference + entry.leavesQuantity() > order.getLong(LEAVES);
+  }
+
+  /** Returns whether the statement follows each reservation of an order or a replacement. */
+  private static boolean followsGrants(Row<BookSource> source) {
+    return source.getLong(BookSource.FILE_TIME_MS) == 0 || !source.getBoolean(BookSource.RESUMED);
+  }
+
+  private static void markListed(Row<OrderState> order, OrderReport entry) {
+    order.setLong(LISTED_STATEMENT_ID, entry.statementId());
+    order.setLong(AMENDMENT_TIME_MS, Math.max(order.getLong(AMENDMENT_TIME_MS), entry.timeMs()));
+  }
+
+  /** Either the order has ended unseen, or a newer one with its ids has been acknowledged. */
+  private static boolean isAmbiguous(Row<BookSource> source, Row<OrderState> order) {
+    return order.getBoolean(OrderState.PROVISIONAL)
+        && order.getBoolean(OrderState.RESERVED)
+        && isCurrent(source, order)
+        && isOmitted(source, order)
+        && followsGrants(source);
+  }
+
+  private static boolean isOmitted(Row<BookSource> source, Row<OrderState> order) {
+    return order.getLong(LISTED_STATEMENT_ID) != source.getLong(BookSource.STATEMENT_ID);
+  }
+
   private static boolean isCurrent(Row<BookSource> source, Row<OrderState> order) {
+    return isCurrent(source, order, source.getLong(BookSource.STATEMENT_ID));
+  }
+
+  /** Returns whether the stored order is at least as new as the statement, or will follow it. */
+  private static boolean isCurrent(
+      Row<BookSource> source, Row<OrderState> order, long statementId) {
     long fileTimeMs = source.getLong(BookSource.FILE_TIME_MS);
-    return order.getLong(OrderState.STATEMENT_ID) == source.getLong(BookSource.STATEMENT_ID)
-        || (fileTimeMs != 0 && order.getLong(OrderState.UPDATE_TIME_MS) > fileTimeMs);
+    return order.getLong(OrderState.STATEMENT_ID) >= statementId
+        || (fileTimeMs != 0 && followsFile(source, order, fileTimeMs));
+  }
+
+  /**
+   * The file's time may be from the cluster's clock or from the venue's. An order that has changed
+   * since the last suspension has lost no report since, so it is kept unless both clocks agree.
+   */
+  private static boolean followsFile(
+      Row<BookSource> source, Row<OrderState> order, long fileTimeMs) {
+    long updateTimeMs = order.getLong(OrderState.UPDATE_TIME_MS);
+    long reportTimeMs = order.getLong(OrderState.REPORT_TIME_MS);
+    // The venue's times may have whole seconds.
+    long latestReportTimeMs = reportTimeMs + (reportTimeMs % 1000 == 0 ? 999 : 0);
+    return updateTimeMs > fileTimeMs
+        || (updateTimeMs > source.getLong(BookSource.SUSPEND_TIME_MS)
+            && updateTimeMs > fileTimeMs - TradeTimes.CLOCK_TOLERANCE_MS
+            && (reportTimeMs == 0
+                || latestReportTimeMs >= fileTimeMs
+                || (order.getLong(OrderState.REPLACEMENT_TOKEN) != 0
+                    && source.getBoolean(BookSource.RESUMED))));
+  }
+
+  /** Ends the replacement of an order with a live report, which is listed as not pending. */
+  private static void settleReplacement(
+      ProcessorContext context, Row<BookSource> source, Row<OrderState> order, OrderReport entry) {
+    if (order.getLong(OrderState.REPLACEMENT_TOKEN) == 0) {
+      return;
+    }
+    long cumulativeQuantity = order.getLong(CUMULATIVE);
+    long leavesQuantity = order.getLong(LEAVES);
+    if (entry.cumulativeQuantity() - cumulativeQuantity > leavesQuantity - entry.leavesQuantity()) {
+      // Its confirmation may be in transit.
+      invalidateStatement(context, source, entry.statementId());
+      return;
+    }
+    ReportedOrders.applyTerms(order, entry);
+    OrderReplacements.applyReport(order, entry);
+    OrderReplacements.clearReplacement(order);
+    order.setLong(CUMULATIVE, cumulativeQuantity);
+    order.setLong(LEAVES, leavesQuantity);
+  }
+
+  /** A venue lists each order whose replacement is pending. */
+  private static boolean hasOmittedReplacement(Row<BookSource> source, Row<OrderState> order) {
+    return order.getLong(OrderState.REPLACEMENT_TOKEN) != 0
+        && followsGrants(source)
+        && isOmitted(source, order);
   }
 
   /**

@@ -196,7 +196,7 @@ final class StoredExecutions {
       context.forEachRow(OrderState.CLOSED_TABLE, row -> orderIds.add(row.getStringKey()));
     }
     return orderIds.stream()
-        .filter(orderId -> BookSources.hasPrefix(orderId, report.source()))
+        .filter(orderId -> BookSources.isOwner(context, report.source(), orderId))
         .map(orderId -> computeReportId(orderId, report, executionId))
         .filter(reportsById::containsKey)
         .findFirst()

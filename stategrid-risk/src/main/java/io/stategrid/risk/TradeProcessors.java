@@ -21,14 +21,19 @@ final class TradeProcessors {
    * @param hasLegs whether further legs share the execution id
    * @param reportHash unused
    * @param uncounted unused
-   * @param orderHash the low bits of a reported trade's {@link OrderReport#venueOrderId}
+   * @param orderHash the low bits of a reported trade's {@link OrderReport#venueOrderId}, or the
+   *     hash of a {@link TradeArguments#orderId}; 0 for none
    * @param sequence unused
    * @param timeMs the venue's time of the execution; 0 unless a source has reported it
    * @param reportedQuantity the signed quantity of that report
    * @param amendmentTimeMs the venue's time of the newest bust or correction, or 0
    * @param statementId the source's statement id at a live trade, until a statement lists it
    * @param tradeId for a correction, the venue's id of its trade
+   * @param awaitsReport whether a statement has booked it, and no live report has followed
+   * @param lacksOrder whether no order's booked quantity includes it
+   * @param versions the encoded {@link TradeVersions}; empty for a trade as it was reported
    */
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Trade(
       long instrument,
       long quantity,
@@ -43,7 +48,10 @@ final class TradeProcessors {
       long reportedQuantity,
       long amendmentTimeMs,
       long statementId,
-      String tradeId) {}
+      String tradeId,
+      boolean awaitsReport,
+      boolean lacksOrder,
+      byte[] versions) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
@@ -56,6 +64,9 @@ final class TradeProcessors {
   static final LongField<Trade> STATEMENT_ID = SCHEMA.getLongField("statementId");
   static final IntField<Trade> ORDER_HASH = SCHEMA.getIntField("orderHash");
   static final BytesField<Trade> TRADE_ID = SCHEMA.getBytesField("tradeId");
+  static final BooleanField<Trade> AWAITS_REPORT = SCHEMA.getBooleanField("awaitsReport");
+  static final BooleanField<Trade> LACKS_ORDER = SCHEMA.getBooleanField("lacksOrder");
+  static final BytesField<Trade> VERSIONS = SCHEMA.getBytesField("versions");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */
@@ -88,22 +99,30 @@ final class TradeProcessors {
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = RiskStatus.APPLIED;
+    int orderHash = computeHash(StringKeys.copyKey(arguments, TradeArguments.ORDER_ID));
     if (trade.getBoolean(BOOKED)) {
+      int storedHash = trade.getInt(ORDER_HASH);
+      boolean isOfOtherOrder = storedHash != 0 && orderHash != 0 && storedHash != orderHash;
       status =
-          trade.getLong(QUANTITY) == quantity
+          trade.getLong(QUANTITY) == quantity && !isOfOtherOrder
               ? RiskStatus.DUPLICATE
               : RiskStatus.EXECUTION_ID_REUSED;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
-      addToOrder(context, arguments, instrument, quantity, false, sequence);
+      long grantTimeMs = addToOrder(context, arguments, instrument, quantity, false, sequence);
       long change =
-          ImportCutoff.recordTrade(
-              context, instrument, quantity, arguments.getLong(TradeArguments.TIME_MS));
+          TradeTimes.recordTrade(
+              context,
+              instrument,
+              quantity,
+              arguments.getLong(TradeArguments.TIME_MS),
+              grantTimeMs);
       PositionRows.addTrade(
           context, position, change, arguments.getLong(TradeArguments.PRICE), sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
+      trade.setInt(ORDER_HASH, orderHash);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -226,7 +245,11 @@ final class TradeProcessors {
     return buy.exists() ? buy : sell;
   }
 
-  private static void addToOrder(
+  /**
+   * Returns the order's {@link OrderState#grantTimeMs}, or 0. A trade that contradicts a reserved
+   * order leaves the reservation, and halts the book.
+   */
+  private long addToOrder(
       ProcessorContext context,
       Value<TradeArguments> arguments,
       long instrument,
@@ -234,7 +257,7 @@ final class TradeProcessors {
       boolean isBust,
       long sequence) {
     if (arguments.getLength(TradeArguments.ORDER_ID) == 0) {
-      return;
+      return 0;
     }
     CharSequence orderId = StringKeys.copyKey(arguments, TradeArguments.ORDER_ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
@@ -242,11 +265,46 @@ final class TradeProcessors {
       OrderRows.initializeState(
           context, order, instrument, quantity >= 0, arguments.getLong(TradeArguments.PRICE));
     }
-    if (order.getLong(OrderState.INSTRUMENT) == instrument) {
+    long grantTimeMs = order.getLong(OrderState.GRANT_TIME_MS);
+    boolean hasInstrument = order.getLong(OrderState.INSTRUMENT) == instrument;
+    boolean hasSide = Long.signum(quantity) != -order.getInt(OrderState.SIDE);
+    if (order.getBoolean(OrderState.RESERVED) && !(hasInstrument && hasSide)) {
+      if (!isBust && !isLeg(context, arguments, order)) {
+        BookRows.haltBook(context);
+        BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
+      }
+      return grantTimeMs;
+    }
+    if (hasInstrument) {
       OrderRows.addUnreportedQuantity(order, isBust ? Math.negateExact(quantity) : quantity);
+      long timeMs = isBust ? 0 : arguments.getLong(TradeArguments.TIME_MS);
+      TradeTimes.recordExcludedFill(context, order, quantity, timeMs);
     }
     if (OrderRows.saveState(context, orderId, order)) {
       BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
     }
+    return grantTimeMs;
+  }
+
+  /** A leg is declared by its order, or shares its execution id with a booked trade. */
+  private boolean isLeg(
+      ProcessorContext context, Value<TradeArguments> arguments, Row<OrderState> order) {
+    OrderLeg trade =
+        new OrderLeg(
+            arguments.getLong(TradeArguments.INSTRUMENT),
+            arguments.getLong(TradeArguments.QUANTITY));
+    return OrderLeg.parseLegs(order.getString(OrderState.LEGS)).stream()
+            .anyMatch(trade::hasSameSide)
+        || StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID)
+            .getBoolean(HAS_LEGS);
+  }
+
+  /** Returns 0 for an empty id. It does not allocate. */
+  private static int computeHash(CharSequence id) {
+    int hash = 0;
+    for (int index = 0; index < id.length(); index++) {
+      hash = 31 * hash + id.charAt(index);
+    }
+    return hash;
   }
 }

@@ -266,7 +266,24 @@ class BookUpgradeTest extends BookFixture {
     book.putRecord(
         TRADES,
         SOURCE + "/" + id,
-        new Trade(INSTRUMENT, quantity, true, isBusted, false, 0, false, 0, 0, 0, 0, 0, 0, ""));
+        new Trade(
+            INSTRUMENT,
+            quantity,
+            true,
+            isBusted,
+            false,
+            0,
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            "",
+            false,
+            false,
+            new byte[0]));
   }
 
   private void storeLimit(long openBuyAmount, boolean hasOrders, int unreconciledCount) {

@@ -177,7 +177,11 @@ final class InMemoryBook implements ProcessorContext {
     records
         .keySet()
         .removeIf(key -> {
-          Duration retention = key.table().getRetention();
+          // A processor writes the log through a table that only has the least retention.
+          Duration retention =
+              key.table().getName().equals(RiskModel.EXECUTION_LOG_NAME)
+                  ? RiskModel.DEFAULT_EXECUTION_RETENTION
+                  : key.table().getRetention();
           return retention != null && timeMs - writeTimesMs.get(key) > retention.toMillis();
         });
   }

@@ -184,7 +184,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(48, config.getProcessors().size());
+    assertEquals(49, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

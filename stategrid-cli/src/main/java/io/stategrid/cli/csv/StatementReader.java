@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.NameKind;
+import io.stategrid.risk.OrderIds;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.ReportType;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ public final class StatementReader {
           Column.TRADE_DATE,
           Column.TIME,
           Column.SPREAD);
+
+  /** Such as {@code 7.10025E+11} or {@code ="00123"}. */
+  private static final Pattern REFORMATTED_ID =
+      Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+|=\".*\"");
 
   private final CsvLayout layout;
   private final CurrencyCheck currencies = new CurrencyCheck();
@@ -158,14 +164,15 @@ public final class StatementReader {
         OrderReport.builderForEncodedNumbers(
             type, instrument.id(), PositionCheck.readIsBuy(layout, fields, record));
     boolean isOrder = type == ReportType.STATUS;
-    String orderId =
-        isOrder ? readText(record, Column.ORDER_ID) : layout.getField(record, Column.ORDER_ID);
-    String clientOrderId = layout.getField(record, Column.CLIENT_ORDER_ID);
+    String orderId = readId(record, Column.ORDER_ID, !isOrder);
+    String clientOrderId = readId(record, Column.CLIENT_ORDER_ID, true);
     if (!orderId.isEmpty()) {
-      report.setVenueOrderId(orderId).setOrder(source + "#" + orderId);
+      report
+          .setVenueOrderId(orderId)
+          .setOrder(OrderIds.selectId(source, null, orderId, _ -> false));
     }
     if (!clientOrderId.isEmpty()) {
-      report.setClientOrderId(clientOrderId).setOrder(source + "/" + clientOrderId);
+      report.setClientOrderId(clientOrderId).setOrder(OrderIds.formatId(source, clientOrderId));
     }
     long quantity = readNumber(record, instrument, Column.QUANTITY, type == ReportType.BUST);
     long price = readNumber(record, instrument, Column.PRICE, isOrder || type == ReportType.BUST);
@@ -185,11 +192,11 @@ public final class StatementReader {
                   TimeParser.parseDate("trade_date", text)
                       .format(DateTimeFormatter.BASIC_ISO_DATE));
       report
-          .setExecution(tradeDate, readText(record, Column.EXECUTION_ID), quantity, price)
+          .setExecution(tradeDate, readId(record, Column.EXECUTION_ID, false), quantity, price)
           .setTimeMs(
               TimeParser.parseTime("time", readText(record, Column.TIME), zone).toEpochMilli());
       if (type != ReportType.TRADE) {
-        report.setReferenceId(readText(record, Column.REFERENCE_ID));
+        report.setReferenceId(readId(record, Column.REFERENCE_ID, false));
       }
     }
     switch (layout.getField(record, Column.SPREAD).toLowerCase(Locale.ROOT)) {
@@ -251,6 +258,17 @@ public final class StatementReader {
             ? instrument.priceDecimalPlaces()
             : instrument.quantityDecimalPlaces(),
         "");
+  }
+
+  private String readId(CsvRecord record, Column column, boolean isOptional) {
+    String id = isOptional ? layout.getField(record, column) : readText(record, column);
+    if (REFORMATTED_ID.matcher(id).matches()) {
+      throw fields.createError(
+          record,
+          column,
+          "is a spreadsheet's number or formula; save the id as the venue wrote it");
+    }
+    return id;
   }
 
   private String readText(CsvRecord record, Column column) {

@@ -158,7 +158,7 @@ final class ReconcileRun {
             List.of());
       }
       List<OrderReport> reports =
-          resolveOrders(reconciler, book, reportsByBook.getOrDefault(book, List.of()));
+          reconciler.resolveOrderIds(book, asOfMs, reportsByBook.getOrDefault(book, List.of()));
       return reconciler.applyPastStatement(
           book,
           asOfMs,
@@ -184,25 +184,6 @@ final class ReconcileRun {
     output.printf(
         "%d of %d books are reconciled.%n", books.size() - failuresByBook.size(), books.size());
     return failuresByBook.size();
-  }
-
-  /** A replaced order keeps the row key of its first client order id. */
-  private List<OrderReport> resolveOrders(
-      Reconciler reconciler, long book, List<OrderReport> reports) {
-    if (!orderIdsByBook.containsKey(book)) {
-      return reports;
-    }
-    Map<Long, String> keysByVenueId = new HashMap<>();
-    reconciler
-        .listOpenOrders(book)
-        .forEach((key, order) -> keysByVenueId.put(order.venueOrderId(), key));
-    keysByVenueId.remove(0L);
-    return reports.stream()
-        .map(report -> {
-          String key = keysByVenueId.get(report.venueOrderId());
-          return key == null ? report : report.toBuilder().setOrder(key).build();
-        })
-        .toList();
   }
 
   private List<String> listReasons(long book) {

@@ -1,0 +1,87 @@
+package io.stategrid.risk;
+
+import io.stategrid.ProcessorContext;
+import io.stategrid.Row;
+
+/**
+ * Decides whether a position file includes a trade. The reported time is not trusted where the
+ * grid's own clock contradicts it: a fill follows its order's grant, and precedes its booking.
+ */
+final class TradeTimes {
+  /** How far a venue's clock may differ from the cluster's. */
+  static final long CLOCK_TOLERANCE_MS = 60_000;
+
+  private TradeTimes() {}
+
+  /** Returns the latest time at which a trade can have happened. {@code grantTimeMs} may be 0. */
+  static long getLatestTimeMs(ProcessorContext context, long timeMs, long grantTimeMs) {
+    return isPlausible(context, timeMs, grantTimeMs)
+        ? Math.max(timeMs, grantTimeMs)
+        : context.getWallTimeMs();
+  }
+
+  /**
+   * Logs a new trade, and returns the part of its signed quantity that the position lacks. If the
+   * file may or may not include the trade, it is added, and the book halts. It does not allocate
+   * for a {@code timeMs} of 0.
+   */
+  static long recordTrade(
+      ProcessorContext context, long instrument, long quantity, long timeMs, long grantTimeMs) {
+    long latestMs = getLatestTimeMs(context, timeMs, grantTimeMs);
+    if (timeMs == 0 || latestMs == timeMs) {
+      return ImportCutoff.recordTrade(context, instrument, quantity, timeMs);
+    }
+    long earliestMs =
+        isPlausible(context, timeMs, grantTimeMs)
+            ? timeMs
+            : grantTimeMs != 0 ? Math.min(grantTimeMs, latestMs) : latestMs;
+    ImportCutoff cutoff = ImportCutoff.getCutoff(context, instrument);
+    if (grantTimeMs >= cutoff.importTimeMs()) {
+      // The file was produced before the order existed.
+      earliestMs = Math.max(earliestMs, Math.min(cutoff.timeMs(), latestMs));
+    } else if (earliestMs < cutoff.timeMs() && latestMs >= cutoff.timeMs()) {
+      BookRows.haltBook(context);
+    }
+    return ImportCutoff.recordAmendment(context, instrument, quantity, latestMs, earliestMs);
+  }
+
+  /** Remembers a new fill if the cutoff excludes it, and an allowance may yet record its order. */
+  static void recordExcludedFill(
+      ProcessorContext context, Row<OrderState> order, long quantity, long timeMs) {
+    if (timeMs != 0
+        && !order.getBoolean(OrderState.RESERVED)
+        && BookControls.getRow(context).getLong(BookControls.ALLOWANCE_AMOUNT) > 0
+        && timeMs
+            < ImportCutoff.getCutoff(context, order.getLong(OrderState.INSTRUMENT)).timeMs()) {
+      OpenAmounts.addValue(order, OrderState.EXCLUDED_QUANTITY, quantity);
+    }
+  }
+
+  /** Stores the time of an allowance's grant, and adds the excluded fills if it refutes theirs. */
+  static void recordLateGrant(ProcessorContext context, Row<OrderState> order, long grantTimeMs) {
+    order.setLong(OrderState.GRANT_TIME_MS, grantTimeMs);
+    long quantity = order.getLong(OrderState.EXCLUDED_QUANTITY);
+    if (quantity == 0) {
+      return;
+    }
+    order.setLong(OrderState.EXCLUDED_QUANTITY, 0);
+    long instrument = order.getLong(OrderState.INSTRUMENT);
+    long cutoffMs = ImportCutoff.getCutoff(context, instrument).timeMs();
+    if (grantTimeMs >= cutoffMs) {
+      // The log has them at their reported times too, so an earlier cutoff must halt the book.
+      ExecutionLog.appendEntry(context, instrument, 0, cutoffMs - 1, 0);
+      PositionRows.addTrade(
+          context,
+          context.getRow(Position.TABLE, instrument),
+          recordTrade(context, instrument, quantity, cutoffMs - 1, grantTimeMs),
+          0,
+          BookRows.getSequence(BookRows.getExposureRow(context), BookRows.getLimitRow(context))
+              + 1);
+    }
+  }
+
+  private static boolean isPlausible(ProcessorContext context, long timeMs, long grantTimeMs) {
+    return timeMs >= grantTimeMs - CLOCK_TOLERANCE_MS
+        && timeMs <= context.getWallTimeMs() + CLOCK_TOLERANCE_MS;
+  }
+}

@@ -1,0 +1,191 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static io.stategrid.risk.RiskStatus.STALE_STATEMENT;
+import static io.stategrid.risk.RiskStatus.UNRECONCILED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a statement must list, and from when the next one starts. */
+class StatementCheckTest extends BookFixture {
+  @BeforeEach
+  void reconcileEmptyBook() {
+    applyMark(1, 1);
+    reconcileBook();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatRenamesBookedTradeBooksNothing(boolean wasListed) {
+    OrderReport trade = createTrade("a", "710025000123", 500);
+    applyReport(trade, 500, 0);
+    if (wasListed) {
+      reconcileBook(trade);
+    }
+    assertEquals(UNRECONCILED, applyFile(renameExecution(trade)));
+    assertEquals(500, getQuantity(INSTRUMENT));
+    assertEquals(APPLIED, applyFile(trade));
+    assertHeadroom(500);
+  }
+
+  @Test
+  void twoStatementsThatEachRenameOneTradeBookNothing() {
+    OrderReport first = createTrade("a", "1", 10);
+    OrderReport second = createTrade("b", "2", 20);
+    applyReport(first, 10, 0);
+    applyReport(second, 20, 0);
+    assertEquals(UNRECONCILED, applyStatement(first, renameExecution(second)).status());
+    assertEquals(UNRECONCILED, applyStatement(renameExecution(first), second).status());
+    assertEquals(30, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void statementDoesNotDoubleTradeThatFileHasRenamed() {
+    OrderReport lost = createTrade("a", "1", 500);
+    assertEquals(APPLIED, applyFile(renameExecution(lost)));
+    assertEquals(UNRECONCILED, applyStatement(lost).status());
+    assertEquals(500, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void fileThatRenamesBustedTradeReversesNothing() {
+    OrderReport trade = createTrade("a", "1", 500);
+    reconcileBook(trade);
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 500);
+    applyReport(bust, 0, 0);
+    assertEquals(UNRECONCILED, applyFile(bust.toBuilder().setReferenceId("1.0").build()));
+    assertEquals(0, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void fileMayStartAfterTradesOfEarlierFile() {
+    assertEquals(APPLIED, applyFile(createTrade("a", "1", 10)));
+    assertEquals(APPLIED, applyFile(createTrade("a", "2", 20)));
+    assertHeadroom(970);
+  }
+
+  @Test
+  void contradictingEntryKeepsOtherEntriesFromBeingBooked() {
+    OrderReport trade = createTrade("a", "1", 10);
+    OrderReport unknown = createAmendment(ReportType.CORRECTION, "3", "2", 5);
+    assertEquals(UNRECONCILED, applyStatement(trade, unknown).status());
+    assertEquals(
+        UNRECONCILED,
+        applyStatement(trade, createStatus("b", 0, 10), createStatus("b", 0, 80)).status());
+    assertEquals(0, getQuantity(INSTRUMENT));
+    assertOpenAmounts(0, 0);
+  }
+
+  @Test
+  void sourceCannotReportOrderOfSourceWithLongerName() {
+    createReconciler(SOURCE + "/SUB").suspendBook(BOOK);
+    assertThrows(IllegalArgumentException.class, () -> applyReport(createStatus("SUB/a", 0, 1)));
+  }
+
+  @Test
+  void nextStatementListsTradeThatWasReportedLateDuringThisOne() {
+    SourceState begun = reconciler.beginStatement(BOOK);
+    long timeMs = book.getWallTimeMs() - 600_000;
+    applyReport(createTrade("a", "1", 10).toBuilder().setTimeMs(timeMs).build(), 10, 0);
+    assertEquals(APPLIED, reconciler.applyStatement(BOOK, begun, createStatement()).status());
+    assertEquals(timeMs, reconciler.beginStatement(BOOK).fromMs());
+  }
+
+  @Test
+  void laterStatementCreditsTradeThatFileListedWithoutOrder() {
+    reserveOrder(SOURCE + "/a", 500, 1);
+    reconciler.suspendBook(BOOK);
+    OrderReport trade = createTrade("a", "1", 100);
+    OrderReport order = createStatus("a", 100, 400);
+    assertEquals(UNRECONCILED, applyFile(order, trade.toBuilder().setOrder("").build()));
+    assertEquals(APPLIED, applyFile(order, trade));
+    assertHeadroom(500);
+  }
+
+  @Test
+  void fillsThatTrailStatementSuspendNothing() {
+    reserveOrder(SOURCE + "/a", 100, 1);
+    SourceState begun = reconciler.beginStatement(BOOK);
+    OrderReport first = createTrade("a", "1", 10);
+    OrderReport order = createStatus("a", 10, 90);
+    OrderReport second = createTrade("a", "2", 10);
+    OrderReport third = createTrade("a", "3", 10);
+    applyReport(first, 10, 90);
+    reconciler.applyStatement(BOOK, begun, createStatement(order, first, second, third));
+    assertFalse(applyReport(second, 20, 80).needsStatement());
+    assertFalse(applyReport(third, 30, 70).needsStatement());
+    assertHeadroom(900);
+  }
+
+  @Test
+  void sourceThatIsRegisteredAgainAsksForCorrectionsBeforeCutoff() {
+    long cursorMs = reconciler.getState(BOOK).fromMs();
+    applyReport(createTrade("a", "1", 900), 900, 0);
+    updateBook(RiskModel.SET_SUSPENDED, new SuspensionArguments(SOURCE, false));
+    assertFalse(reconciler.isRegistered(BOOK));
+    assertHeadroom(100);
+    setCutoff(Duration.ZERO);
+    assertEquals(cursorMs, reconciler.beginStatement(BOOK).fromMs());
+  }
+
+  @Test
+  void bustOfQuantityThatTradeInFileNeverHadHalts() {
+    OrderReport trade = createTrade("a", "1", 900);
+    reconcileBook(trade);
+    setCutoff(Duration.ZERO);
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "1", 100);
+    assertTrue(applyReport(bust, 0, 0).needsStatement());
+    assertEquals(HALTED, applyStatement(bust).status());
+  }
+
+  @Test
+  void fileOfVenueWhoseClockIsAheadMustFollowSuspension() {
+    long venueTimeMs = book.getWallTimeMs() + 2000;
+    applyReport(createStatus("a", 0, 100).toBuilder().setTimeMs(venueTimeMs).build());
+    book.advanceTime(Duration.ofSeconds(1));
+    reconciler.suspendBook(BOOK);
+    assertEquals(
+        STALE_STATEMENT,
+        reconciler.applyPastStatement(BOOK, venueTimeMs - 1, List.of(), List.of()).status());
+  }
+
+  @Test
+  void statementBetweenAmendmentsOfLegsResumesNothing() {
+    OrderReport buy = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
+    reconcileBook(buy);
+    long cursorMs = book.getWallTimeMs();
+    OrderReport bust =
+        createAmendment(ReportType.BUST, "2", "1", 100).toBuilder().setLeg(0).build();
+    Statement statement = new Statement(cursorMs, List.of(), List.of(bust));
+    assertEquals(
+        STALE_STATEMENT,
+        reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), statement).status());
+    assertEquals(
+        APPLIED,
+        reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), statement).status());
+  }
+
+  private static OrderReport renameExecution(OrderReport trade) {
+    return trade.toBuilder()
+        .setExecution(TRADE_DATE, trade.executionId() + ".0", trade.tradeQuantity(), 1)
+        .build();
+  }
+
+  private RiskStatus applyFile(OrderReport... entries) {
+    book.advanceTime(Duration.ofMillis(1));
+    Statement statement = createStatement(entries);
+    return reconciler
+        .applyPastStatement(BOOK, book.getWallTimeMs(), statement.orders(), statement.executions())
+        .status();
+  }
+}

@@ -1,0 +1,157 @@
+package io.stategrid.risk;
+
+import static io.stategrid.risk.RiskStatus.APPLIED;
+import static io.stategrid.risk.RiskStatus.DUPLICATE;
+import static io.stategrid.risk.RiskStatus.EXECUTION_ID_REUSED;
+import static io.stategrid.risk.RiskStatus.HALTED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trades that contradict their order, in a flat book whose file is as of its import. */
+class TradeTimesTest extends BookFixture {
+  private long cutoffMs;
+
+  @BeforeEach
+  void importFlatBook() {
+    applyMark(1, 1);
+    setCutoff(Duration.ZERO);
+    cutoffMs = book.getWallTimeMs();
+    book.advanceTime(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_800_000_000L, 1_799_999_995_000L})
+  void booksFillOfOrderThatWasGrantedAfterCutoff(long timeMs) {
+    reserveOrder("a", 1000, 1);
+    assertEquals(APPLIED, applyTimedTrade("a", 1000, timeMs));
+    assertEquals(1000, getQuantity(INSTRUMENT));
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("b", 1, 1));
+    assertEquals(1000, sumLaterExecutions(cutoffMs));
+    assertEquals(APPLIED, checkBook());
+  }
+
+  @Test
+  void booksReportedFillAndItsBustIfVenueClockIsBehind() {
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 100, 1);
+    applyReport(createTrade("a", "1", 40).toBuilder().setTimeMs(cutoffMs - 5000).build(), 40, 60);
+    assertEquals(40, getQuantity(INSTRUMENT));
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 40);
+    applyReport(bust.toBuilder().setTimeMs(cutoffMs - 4000).build(), 0, 100);
+    assertEquals(0, getQuantity(INSTRUMENT));
+    assertHeadroom(900);
+  }
+
+  @Test
+  void booksAndHaltsIfFileMayIncludeFillWithImpossibleTime() {
+    reserveOrder("a", 100, 1);
+    setCutoff(Duration.ZERO);
+    book.advanceTime(Duration.ofSeconds(1));
+    applyTimedTrade("a", 100, 1_800_000_000L);
+    assertEquals(100, getQuantity(INSTRUMENT));
+    assertEquals(HALTED, checkBook());
+  }
+
+  @Test
+  void excludesFillOfOrderThatPrecedesCutoff() {
+    reserveOrder("a", 100, 1);
+    long timeMs = book.getWallTimeMs();
+    setCutoff(Duration.ZERO);
+    applyTimedTrade("a", 100, timeMs);
+    assertEquals(0, getQuantity(INSTRUMENT));
+    assertEquals(APPLIED, checkBook());
+  }
+
+  @Test
+  void laterImportDoesNotAddFillWithFutureTime() {
+    applyTimedTrade("", 100, book.getWallTimeMs() * 1000);
+    assertEquals(100, getQuantity(INSTRUMENT));
+    assertEquals(0, sumLaterExecutions(book.getWallTimeMs() + 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 100", "8, -100"})
+  void wrongSideOrInstrumentIsBookedKeepsReservationAndHalts(long instrument, long quantity) {
+    reserveOrder("a", -100, 1);
+    assertEquals(
+        APPLIED,
+        updateBook(
+            MODEL.getTradeProcessor(), new TradeArguments(instrument, quantity, 1, "1", "a")));
+    assertEquals(quantity, getQuantity(instrument));
+    assertOpenAmounts(0, 100);
+    assertEquals(HALTED, checkBook());
+  }
+
+  @Test
+  void legThatSharesExecutionIdDoesNotHalt() {
+    reserveOrder("a", 100, 1);
+    applyTrade("1", "a", 100, 1);
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, -100, 1, "1", "a"));
+    assertEquals(APPLIED, checkBook());
+  }
+
+  @Test
+  void executionIdOfAnotherOrderIsNoDuplicate() {
+    reserveOrder("a", 100, 1);
+    reserveOrder("b", 100, 1);
+    applyTrade("1", "a", 100, 1);
+    assertEquals(DUPLICATE, applyTrade("1", "a", 100, 1));
+    assertEquals(EXECUTION_ID_REUSED, applyTrade("1", "b", 100, 1));
+    assertOpenAmounts(100, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1800000000, APPLIED", "-100, 0, HALTED"})
+  void recordOfAllowanceChecksFillThatHasOvertakenIt(
+      long quantity, long timeMs, RiskStatus expectedStatus) {
+    runInBook(context -> BookControls.getRow(context).setLong(BookControls.ALLOWANCE_AMOUNT, 1));
+    OrderRecord record =
+        new OrderRecord(
+            new OrderArguments(INSTRUMENT, 100, 1, "a"),
+            100,
+            0,
+            new DecisionRows.Observation(1, 0, 0, 0),
+            book.getWallTimeMs());
+    applyTimedTrade("a", quantity, timeMs);
+    runInBook(context -> record.storeAcceptedOrder(context, "holder", 1, 1));
+    assertEquals(quantity, getQuantity(INSTRUMENT));
+    assertEquals(expectedStatus, checkBook());
+  }
+
+  private RiskStatus applyTimedTrade(String orderId, long quantity, long timeMs) {
+    return updateBook(
+        MODEL.getTradeProcessor(),
+        new TradeArguments(INSTRUMENT, quantity, 1, "1", orderId, timeMs));
+  }
+
+  private RiskStatus checkBook() {
+    return updateBook(RiskModel.CHECK_BOOK, new AmountArguments(0));
+  }
+
+  /** Returns what an import with this cutoff adds to its file. */
+  private long sumLaterExecutions(long timeMs) {
+    long[] sum = {0};
+    runInBook(context -> sum[0] = ExecutionLog.sumLaterExecutions(context, INSTRUMENT, timeMs));
+    return sum[0];
+  }
+
+  private void runInBook(Consumer<ProcessorContext> action) {
+    book.update(
+        Processor.of(
+            "test.action",
+            1,
+            AmountArguments.class,
+            RiskResult.class,
+            (context, _, _) -> action.accept(context)),
+        new AmountArguments(0));
+  }
+}

@@ -10,4 +10,4 @@
 
 **Cost.** One volatile read for each check, and one public method.
 
-**Test.** `AllowanceCheckTest.acceptedLossStopsAllowanceBeforeItsNextReport`; `LossEpochTest`.
+**Test.** `AllowanceCheckTest.acceptedLossStopsAllowanceBeforeItsNextReport`; `OutageCasesTest.everyMemberLearnsLossEpoch`.

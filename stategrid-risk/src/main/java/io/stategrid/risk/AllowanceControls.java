@@ -57,6 +57,15 @@ public final class AllowanceControls {
     return applyCommand(book, id, Action.RELEASE, List.of());
   }
 
+  /**
+   * Works as the other form, for a caller that has no list of the venue's orders.
+   *
+   * @throws IllegalArgumentException also if it holds an amount, and its holder is no source
+   */
+  public boolean releaseAllowance(long book, long id) {
+    return applyCommand(book, id, Action.RELEASE_WITHOUT_ORDERS, List.of());
+  }
+
   private boolean applyCommand(long book, long id, Action action, List<OrderRecord> records) {
     AllowanceProcessors.Command command =
         new AllowanceProcessors.Command(action, id, OrderRecord.encodeRecords(records));
@@ -69,6 +78,12 @@ public final class AllowanceControls {
       case STALE_STATEMENT ->
           throw new IllegalArgumentException(
               "allowance=" + id + " needs a statement of its source that follows its revocation");
+      case ALLOWANCE_UNCONFIRMED ->
+          throw new IllegalArgumentException(
+              "allowance="
+                  + id
+                  + " may cover unrecorded orders, and its holder is no source; state the venue's"
+                  + " working orders");
       default -> status == RiskStatus.APPLIED;
     };
   }

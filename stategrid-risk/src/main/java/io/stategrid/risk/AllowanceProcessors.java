@@ -61,7 +61,10 @@ final class AllowanceProcessors {
     REVOKE,
     /** Stores working orders, under the conditions of a release. */
     ADD_ORDERS,
-    RELEASE
+    RELEASE,
+
+    /** Releases only if a statement has stored the working orders, or if there can be none. */
+    RELEASE_WITHOUT_ORDERS
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
@@ -228,9 +231,14 @@ final class AllowanceProcessors {
             || source.getLong(BookSource.STATEMENT_ID) == allowance.revokedStatementId())) {
       return RiskStatus.STALE_STATEMENT;
     }
+    if (command.action() == Action.RELEASE_WITHOUT_ORDERS
+        && !source.exists()
+        && allowance.getHeldAmount() > 0) {
+      return RiskStatus.ALLOWANCE_UNCONFIRMED;
+    }
     List<OrderRecord> records = OrderRecord.decodeRecords(command.records());
     records.forEach(record -> record.storeListedOrder(context));
-    if (command.action() == Action.RELEASE) {
+    if (command.action() != Action.ADD_ORDERS) {
       endAllowance(context, row);
     }
     BookRows.incrementSequence(context);

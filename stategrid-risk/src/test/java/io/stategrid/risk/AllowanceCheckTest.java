@@ -131,7 +131,8 @@ class AllowanceCheckTest {
     decisions.removeIf(decision -> decision.kind() != Decision.Kind.LOCAL_ORDER);
     assertEquals(2, decisions.size());
     // The cluster's clock has stood still while the allowance was opened.
-    decisions.forEach(decision -> assertEquals(checkTimeMs, decision.timeMs(), 300));
+    decisions.forEach(decision ->
+        assertTrue(Math.abs(decision.timeMs() - checkTimeMs) <= 300, decision.toString()));
   }
 
   @Test

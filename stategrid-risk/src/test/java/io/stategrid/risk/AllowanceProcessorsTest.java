@@ -159,7 +159,7 @@ class AllowanceProcessorsTest extends BookFixture {
         IllegalArgumentException.class,
         () -> controls.releaseAllowance(BOOK, HOLDER_ID, List.of()));
     reconcileBook(createStatus("a", 0, 20));
-    assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID, List.of()));
+    assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID));
     assertAmounts(0, 20, 0);
   }
 

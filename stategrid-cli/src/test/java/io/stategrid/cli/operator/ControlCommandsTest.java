@@ -229,7 +229,15 @@ class ControlCommandsTest {
     assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("a", "10", "100"));
     runCommand("allowances --release gateway-1").assertMatches(1, "0 allowances", "--revoke first");
     runCommand("allowances --desk Equities --revoke gateway-1").assertMatches(0, "state=revoked");
-    runCommand("allowances --book EQ-1 --release " + id).assertMatches(0, "state=released");
+    String release = "allowances --book EQ-1 --release " + id;
+    runCommand(release).assertMatches(2, "may cover unrecorded orders", "--no-working-orders");
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveOrder("c", "10", "100"));
+    runCommand(release + " --working-order ESH7,10").assertMatches(2, "must be INSTRUMENT,");
+    runCommand("allowances --release gateway-1 --working-order ESH7,10,100,unrecorded")
+        .assertMatches(2, "needs --release and --book");
+    runCommand(release + " --working-order ESH7,10,100,unrecorded")
+        .assertMatches(0, "state=released");
+    runCommand("close-order --book EQ-1 unrecorded").assertMatches(0);
     assertEquals(RiskStatus.APPLIED, reserveOrder("b", "10", "100"));
   }
 

@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -139,6 +140,21 @@ class OutageCasesTest {
         grid.acceptLoss(grid.cluster.getRunningProcesses());
         grid.assertEveryCopyHolds(1);
       }
+    }
+  }
+
+  @Test
+  void everyMemberLearnsLossEpoch() {
+    try (CounterCluster grid = new CounterCluster(9)) {
+      grid.assertIncrementReturns(grid.getPrimary(), 1);
+      SimulatedProcess reader = grid.getNonReplicas().getLast();
+      grid.getReplicas().subList(0, 2).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertEquals(0, reader.getNode().getLossEpoch());
+
+      grid.acceptLoss(grid.cluster.getRunningProcesses());
+
+      assertNotEquals(0, reader.getNode().getLossEpoch());
     }
   }
 

@@ -220,6 +220,13 @@ public interface Grid extends AutoCloseable {
   CompletableFuture<TerminationCause> getTermination();
 
   /**
+   * Adds a task that {@link #close} runs first, on its own thread, while this member still serves.
+   * The task must end within a bounded time, and must not close the member. No other termination
+   * runs it.
+   */
+  void addCloseHook(Runnable hook);
+
+  /**
    * Lets the updates in flight finish, hands over this member's replicas, and leaves the cluster.
    * Each of the two waits ends at the leave timeout, as does that for closing the files. Later
    * updates end as {@code NOT_APPLIED}. A concurrent call, such as a shutdown hook's, waits for the

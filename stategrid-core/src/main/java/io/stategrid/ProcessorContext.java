@@ -62,6 +62,14 @@ public interface ProcessorContext {
     return 0;
   }
 
+  /**
+   * Returns whether an owner's rows take 90% of its {@code max_row_memory}. Refuse new work then,
+   * so that the rest suffices for the updates that complete earlier work.
+   */
+  default boolean isRowMemoryLow() {
+    return false;
+  }
+
   /** Returns a {@linkplain Grid#getClusterValue cluster value} as the primary last learned it. */
   default long getClusterValue(String name) {
     return 0;

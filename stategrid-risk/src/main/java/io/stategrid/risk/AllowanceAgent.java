@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
@@ -34,7 +35,13 @@ final class AllowanceAgent {
   private static final System.Logger LOGGER = System.getLogger(AllowanceAgent.class.getName());
   private static final long POLL_INTERVAL_NS = 5_000_000;
   private static final long URGENT_INTERVAL_NS = 1_000_000;
-  private static final long FAILURE_INTERVAL_NS = 1_000_000_000;
+  private static final long FAILURE_INTERVAL_NS = 100_000_000;
+  private static final long LOG_INTERVAL_NS = 10_000_000_000L;
+
+  /**
+   * For this long after a request to close them, no allowance opens: the cluster is about to stop.
+   */
+  private static final long OPENING_DELAY_NS = 60_000_000_000L;
 
   private final Grid grid;
   private final Timer timer;
@@ -50,6 +57,9 @@ final class AllowanceAgent {
   private volatile long urgentEndNs;
   private long nextFullPassNs;
   private boolean isRunning;
+  private long closeRequestNumber;
+  private volatile @Nullable Long closeTimeNs;
+  private long nextLogNs;
 
   AllowanceAgent(Grid grid, Timer timer, ParentVerifier verifier, BooleanSupplier isTerminated) {
     this.grid = grid;
@@ -85,8 +95,27 @@ final class AllowanceAgent {
         return;
       }
       isRunning = true;
+      closeRequestNumber = grid.getClusterValue(AllowanceControls.CLOSE_REQUEST_NAME);
     }
-    timer.startThread("stategrid-allowances", this::runAgent);
+    try {
+      timer.startThread("stategrid-allowances", this::runAgent);
+    } catch (OutOfMemoryError error) {
+      removeAllowance(holder);
+      recordEnd();
+      throw error;
+    }
+  }
+
+  /** Starts to close every allowance, delays later ones, and returns their checks. */
+  List<LocalCheck> closeAllowances() {
+    closeTimeNs = timer.getTimeNs();
+    List<LocalCheck> checks = index.holders.stream().map(holder -> holder.check).toList();
+    checks.forEach(LocalCheck::stopOrders);
+    return checks;
+  }
+
+  private synchronized void recordEnd() {
+    isRunning = false;
   }
 
   private synchronized void removeAllowance(AllowanceHolder holder) {
@@ -100,37 +129,83 @@ final class AllowanceAgent {
     index = new AllowanceIndex(List.copyOf(holdersByBook.values()));
   }
 
+  private boolean hasWork() {
+    return !index.holders.isEmpty() && !isTerminated.getAsBoolean();
+  }
+
   private synchronized boolean continuesRunning() {
-    isRunning = !holdersByBook.isEmpty() && !isTerminated.getAsBoolean();
+    isRunning = hasWork();
     return isRunning;
   }
 
   private void runAgent() {
-    nextFullPassNs = timer.getTimeNs();
-    expediteReports();
-    Rows rows = new Rows();
-    try (ReportSender sender = new ReportSender(grid)) {
-      while (continuesRunning()) {
+    nextLogNs = timer.getTimeNs();
+    boolean hasEnded = false;
+    try {
+      for (Throwable failure = null; continuesRunning(); ) {
         try {
-          runCycle(sender, rows);
-          boolean isUrgent = timer.getTimeNs() - urgentEndNs < 0;
-          timer.parkThread(isUrgent ? URGENT_INTERVAL_NS : POLL_INTERVAL_NS);
-        } catch (RuntimeException exception) {
-          // Without the agent, allowances expire and orders fall back to the owner.
-          if (!isTerminated.getAsBoolean()) {
-            LOGGER.log(Level.WARNING, "cannot maintain the allowances", exception);
+          if (failure != null) {
             timer.parkThread(FAILURE_INTERVAL_NS);
+            logFailure("cannot maintain the allowances", failure);
+            failure = null;
           }
+          runSession();
+        } catch (RuntimeException | VirtualMachineError error) {
+          failure = error;
         }
+      }
+      hasEnded = true;
+    } finally {
+      if (!hasEnded) {
+        recordEnd(); // The next allowance starts another thread.
       }
     }
   }
 
+  /** Assumes nothing about the step at which an earlier session has failed. */
+  private void runSession() {
+    nextFullPassNs = timer.getTimeNs();
+    expediteReports();
+    scheduledHolders.clear();
+    for (AllowanceHolder holder : index.holders) {
+      holder.isScheduled = false;
+      holder.abandonReport(nextFullPassNs);
+    }
+    view = null;
+    Rows rows = new Rows();
+    try (ReportSender sender = new ReportSender(grid)) {
+      while (hasWork()) {
+        runCycle(sender, rows);
+        boolean isUrgent = timer.getTimeNs() - urgentEndNs < 0;
+        timer.parkThread(isUrgent ? URGENT_INTERVAL_NS : POLL_INTERVAL_NS);
+      }
+    }
+  }
+
+  /** Without its agent, an allowance expires, and its orders fall back to the owner. */
+  private void logFailure(String message, @Nullable Throwable failure) {
+    if (timer.getTimeNs() - nextLogNs >= 0 && !isTerminated.getAsBoolean()) {
+      nextLogNs = timer.getTimeNs() + LOG_INTERVAL_NS;
+      LOGGER.log(Level.WARNING, message, failure);
+    }
+  }
+
   private void runCycle(ReportSender sender, Rows rows) {
+    long requestNumber = grid.getClusterValue(AllowanceControls.CLOSE_REQUEST_NAME);
+    if (requestNumber != closeRequestNumber) {
+      closeRequestNumber = requestNumber;
+      var _ = closeAllowances();
+    }
     while (sender.pollCompletion()) {
       // A holder is not removed while its report is in flight.
       AllowanceHolder holder = Objects.requireNonNull(index.findHolder(sender.getCompletedBook()));
       holder.applyResult(sender.getReply(), timer.getTimeNs());
+      String rejection = sender.findRejection();
+      if (rejection != null) {
+        logFailure(
+            "book=" + holder.check.book + " has rejected an allowance's report: " + rejection,
+            null);
+      }
       scheduleHolder(holder);
     }
     for (LocalCheck check = lastChanged.getAndSet(null);
@@ -147,7 +222,11 @@ final class AllowanceAgent {
     }
     // These come last, because a failure of the firm's partition or of a sum must stop no record.
     visitHolders(sender, rows);
-    refreshView(rows);
+    try {
+      refreshView(rows);
+    } catch (GridException exception) {
+      logFailure("cannot read the hierarchy for the allowances", exception);
+    }
     if (pollSums(rows)) {
       visitHolders(sender, rows);
     }
@@ -163,18 +242,25 @@ final class AllowanceAgent {
   private void visitHolders(ReportSender sender, Rows rows) {
     long nowNs = timer.getTimeNs();
     Hierarchy hierarchy = getSettledHierarchy(nowNs);
+    Long lastCloseNs = closeTimeNs;
+    boolean mayOpen = lastCloseNs == null || nowNs - lastCloseNs > OPENING_DELAY_NS;
     boolean isUrgent = false;
     for (int count = scheduledHolders.size(); count > 0; count--) {
       AllowanceHolder holder = scheduledHolders.remove();
       holder.isScheduled = false;
-      if (hierarchy != null) {
-        if (!holder.hasHierarchy()) {
-          assignSum(holder, hierarchy, nowNs);
+      try {
+        if (hierarchy != null) {
+          if (!holder.hasHierarchy()) {
+            assignSum(holder, hierarchy, nowNs);
+          }
+          holder.verifyAllowance(hierarchy, nowNs);
         }
-        holder.verifyAllowance(hierarchy, nowNs);
-      }
-      if (!holder.pollReport(sender, rows.totals, nowNs)) {
-        removeAllowance(holder);
+        if (!holder.pollReport(sender, rows.totals, mayOpen, nowNs)) {
+          removeAllowance(holder);
+          continue;
+        }
+      } catch (RuntimeException exception) {
+        logFailure("cannot maintain the allowance of book=" + holder.check.book, exception);
         continue;
       }
       isUrgent |= holder.isUrgent();
@@ -217,9 +303,13 @@ final class AllowanceAgent {
     boolean hasNewSum = false;
     boolean hasCrossedLimit = false;
     for (PeriodicSum sum : sumsByRoot.values()) {
-      PeriodicSum.Progress progress = sum.pollSum(rows.batch, nowNs);
-      hasNewSum |= progress != PeriodicSum.Progress.NONE;
-      hasCrossedLimit |= progress == PeriodicSum.Progress.CROSSED_LIMIT;
+      try {
+        PeriodicSum.Progress progress = sum.pollSum(rows.batch, nowNs);
+        hasNewSum |= progress != PeriodicSum.Progress.NONE;
+        hasCrossedLimit |= progress == PeriodicSum.Progress.CROSSED_LIMIT;
+      } catch (RuntimeException exception) {
+        logFailure("cannot sum the books of a parent", exception);
+      }
     }
     if (hasNewSum) {
       (hasCrossedLimit ? index.holders : holdersAwaitingSum).forEach(this::scheduleHolder);

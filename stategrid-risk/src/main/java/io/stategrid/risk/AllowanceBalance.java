@@ -53,6 +53,7 @@ final class AllowanceBalance {
   private long markEpoch;
   private long acceptedCountAtMarkEpoch;
   private State state = State.ACTIVE;
+  private boolean hasReported;
 
   AllowanceBalance(long holderId, String holder) {
     this.holderId = holderId;
@@ -142,7 +143,9 @@ final class AllowanceBalance {
 
   /** Accepts no further order, even after a late grant. */
   void stopOrders() {
-    state = state == State.ACTIVE ? State.REVOKED : state;
+    if (state == State.ACTIVE) {
+      state = hasReported ? State.REVOKED : State.ENDED;
+    }
   }
 
   /** Returns whether the owner lacks an order, a return or the final report. */
@@ -154,6 +157,7 @@ final class AllowanceBalance {
   }
 
   Report createReport(long requestedAmount) {
+    hasReported = true;
     List<OrderRecord> records = new ArrayList<>();
     long endCount = recordedCount;
     for (int length = 0; endCount < acceptedCount; endCount++) {
@@ -212,6 +216,11 @@ final class AllowanceBalance {
     grantedTotal += grantedAmount;
     unverifiedAmount += grantedAmount;
     return grantedAmount > 0;
+  }
+
+  /** Returns whether the book may know the allowance. */
+  boolean hasReported() {
+    return hasReported;
   }
 
   boolean isActive() {

@@ -3,9 +3,16 @@ package io.stategrid.risk;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.risk.AllowanceProcessors.Action;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
 
 /**
@@ -13,6 +20,14 @@ import java.util.stream.Gatherers;
  * repeat, and throws a {@link GridException} if the grid did not answer.
  */
 public final class AllowanceControls {
+  /** The cluster value whose every change asks the holders to close their allowances. */
+  static final String CLOSE_REQUEST_NAME = "risk.allowance_close_request";
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** A holder that has freed nothing for this long is taken to be dead. */
+  private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(3);
+
   private final Grid grid;
 
   public AllowanceControls(Grid grid) {
@@ -25,6 +40,37 @@ public final class AllowanceControls {
     grid.scan(book, Allowance.TABLE)
         .forEachRow(Allowance.TABLE, (_, row) -> allowances.put(row.getLongKey(), row.get()));
     return allowances;
+  }
+
+  /**
+   * Makes every live holder close its allowances and open none for a minute, as before a stop of
+   * the cluster. It waits until none is left in the available partitions, or none has ended for 3
+   * s. The member must copy {@link Allowance#TABLE}.
+   *
+   * @return the names of the holders whose allowances stay held
+   */
+  public SortedSet<String> closeLiveAllowances() throws InterruptedException {
+    long requestNumber = grid.getClusterValue(CLOSE_REQUEST_NAME);
+    grid.compareAndSetClusterValue(CLOSE_REQUEST_NAME, requestNumber, requestNumber + 1);
+    Set<Integer> missedIds = new HashSet<>();
+    int leastCount = Integer.MAX_VALUE;
+    for (long progressNs = 0; ; Thread.sleep(POLL_INTERVAL)) {
+      Queue<String> holders = new ConcurrentLinkedQueue<>();
+      missedIds.addAll(
+          PartitionSweep.forEachPartition(
+              grid,
+              partitionId -> !missedIds.contains(partitionId),
+              partitionId ->
+                  grid.scanPartition(partitionId, Allowance.TABLE)
+                      .forEachRow(Allowance.TABLE, (_, row) -> holders.add(row.get().holder()))));
+      if (holders.size() < leastCount) {
+        leastCount = holders.size();
+        progressNs = System.nanoTime();
+      }
+      if (holders.isEmpty() || System.nanoTime() - progressNs > HOLDER_TIMEOUT.toNanos()) {
+        return new TreeSet<>(holders);
+      }
+    }
   }
 
   /**

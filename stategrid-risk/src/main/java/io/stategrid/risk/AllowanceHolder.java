@@ -132,8 +132,12 @@ final class AllowanceHolder {
     }
   }
 
-  /** Has one report in flight at a time. Returns false once the allowance is finished. */
-  boolean pollReport(ReportSender sender, BookTotalRows totals, long nowNs) {
+  /**
+   * Has one report in flight at a time. Returns false once the allowance is finished.
+   *
+   * @param mayOpen whether it may send its first report
+   */
+  boolean pollReport(ReportSender sender, BookTotalRows totals, boolean mayOpen, long nowNs) {
     hasBackPressure = false;
     if (nowNs - nextBookReadNs >= 0) {
       readBook(totals, nowNs);
@@ -144,7 +148,7 @@ final class AllowanceHolder {
         return false;
       }
       hasBacklog = balance.getAcceptedCount() - balance.getRecordedCount() >= URGENT_RECORD_COUNT;
-      if (pendingReport == null) {
+      if (pendingReport == null && (mayOpen || balance.hasReported())) {
         long requestedAmount = resizeBalance(nowNs);
         boolean isDue = requestedAmount > 0 || balance.hasChanges() || nowNs - nextRenewalNs >= 0;
         if (isDue && nowNs - nextReportNs >= 0) {
@@ -175,7 +179,8 @@ final class AllowanceHolder {
     Report report = Objects.requireNonNull(pendingReport);
     pendingReport = null;
     if (reply == null) {
-      nextReportNs = nowNs + RETRY_INTERVAL_NS;
+      nextReportNs = nextRenewalNs = nowNs + RETRY_INTERVAL_NS;
+      check.clearReply(); // Further orders might never be recorded.
       return;
     }
     nextRenewalNs = reportTimeNs + Math.max(RETRY_INTERVAL_NS, reply.validityMs() * 400_000);
@@ -187,6 +192,13 @@ final class AllowanceHolder {
       } else if (isRequesting(report)) {
         nextRefillNs = nowNs + RETRY_INTERVAL_NS;
       }
+    }
+  }
+
+  /** Ends a report whose session has closed. It may still apply, which is safe. */
+  void abandonReport(long nowNs) {
+    if (pendingReport != null) {
+      applyResult(null, nowNs);
     }
   }
 

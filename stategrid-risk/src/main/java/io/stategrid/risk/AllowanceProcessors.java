@@ -45,7 +45,8 @@ final class AllowanceProcessors {
   /**
    * The allowance after a report, and what no copied row shows.
    *
-   * @param validityMs for how long no lease of the book's sources expires
+   * @param validityMs for how long no lease of the book's sources expires; 0 while the row memory
+   *     is low
    */
   record Reply(
       State state,
@@ -81,15 +82,17 @@ final class AllowanceProcessors {
               Report.class,
               Reply.class,
               AllowanceProcessors::applyReport)
-          .withReusedHandles();
+          .withReusedHandles()
+          .withoutMemoryLimit();
 
   static final Processor<Command, ChangeResult> COMMAND =
       Processor.of(
-          "risk.change_allowance",
-          1,
-          Command.class,
-          ChangeResult.class,
-          AllowanceProcessors::applyCommand);
+              "risk.change_allowance",
+              1,
+              Command.class,
+              ChangeResult.class,
+              AllowanceProcessors::applyCommand)
+          .withoutMemoryLimit();
 
   private AllowanceProcessors() {}
 
@@ -110,7 +113,7 @@ final class AllowanceProcessors {
             row.getLong(GRANTED),
             row.getLong(RECORDED_COUNT),
             Math.min(
-                MAX_VALIDITY_MS,
+                context.isRowMemoryLow() ? 0 : MAX_VALIDITY_MS,
                 BookSources.getRemainingLeaseMs(context, BookRows.getLimitRow(context))),
             context.getLossEpoch(),
             context.getPartitionTimeMs(),

@@ -100,13 +100,15 @@ final class CheckedOrders {
           OrderCheck.class,
           CheckedOrders::reserveReplacement);
   static final Processor<Refusal, ChangeResult> RELEASE =
-      declareRefusal("risk.release_checked_order", CheckedOrders::releaseOrder);
+      declareRefusal("risk.release_checked_order", CheckedOrders::releaseOrder)
+          .withoutMemoryLimit();
   static final Processor<Refusal, ChangeResult> RELEASE_REPLACEMENT =
-      declareRefusal("risk.release_replacement", OrderReplacements::releaseReplacement);
+      declareRefusal("risk.release_replacement", OrderReplacements::releaseReplacement)
+          .withoutMemoryLimit();
 
   /** For an order that was never reserved, or that its caller closes. */
   static final Processor<Refusal, ChangeResult> RECORD_REFUSAL =
-      declareRefusal("risk.record_refusal", (_, _) -> true);
+      declareRefusal("risk.record_refusal", (context, _) -> !context.isRowMemoryLow());
 
   private CheckedOrders() {}
 

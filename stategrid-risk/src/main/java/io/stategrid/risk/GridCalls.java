@@ -27,7 +27,11 @@ final class GridCalls {
    */
   static <A, R> R callProcessor(
       Grid grid, Processor<A, R> processor, RiskScope scope, A arguments) {
-    UpdateResult<R> result = grid.update(processor, scope.getRoutingKey(), arguments);
+    return getValue(scope, grid.update(processor, scope.getRoutingKey(), arguments));
+  }
+
+  /** Returns what {@link #callProcessor} does, or throws as it does. */
+  static <R> R getValue(RiskScope scope, UpdateResult<R> result) {
     R value = result.value();
     if (value != null) {
       return value;

@@ -113,7 +113,7 @@ final class LimitProcessors {
         || LossConfirmation.isPending(context)) {
       return RiskStatus.UNRECONCILED;
     }
-    return RiskStatus.APPLIED;
+    return context.isRowMemoryLow() ? RiskStatus.ROW_MEMORY_LOW : RiskStatus.APPLIED;
   }
 
   /**

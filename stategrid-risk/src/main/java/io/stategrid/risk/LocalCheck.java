@@ -131,6 +131,17 @@ final class LocalCheck {
             newReply.wallTimeMs() + Math.ceilDiv(nowNs - sendTimeNs, MILLISECOND_NS));
   }
 
+  /** Accepts no order until the next reply. */
+  synchronized void clearReply() {
+    reply = null;
+  }
+
+  /** Starts to close the allowance. */
+  synchronized void stopOrders() {
+    balance.stopOrders();
+    markChanged();
+  }
+
   /** Keeps the completed sums of the book's limited parents in one version of the hierarchy. */
   void setParents(Hierarchy hierarchy, List<PeriodicSum.Total> totals, boolean isBookListed) {
     if (hierarchyVersion != hierarchy.version()) {

@@ -4,16 +4,20 @@ import static java.util.stream.Collectors.joining;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.TerminationCause;
+import io.stategrid.UpdateResult;
 import io.stategrid.risk.CheckedOrders.Refusal;
 import io.stategrid.risk.CheckedOrders.Request;
+import io.stategrid.risk.ReleaseQueue.Release;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -50,12 +54,13 @@ public final class OrderChecker {
   private static final Duration POLL_INTERVAL = Duration.ofNanos(200_000);
   private static final Duration STALE_RETRY_INTERVAL = Duration.ofMillis(1);
   private static final int STALE_RETRY_COUNT = 10;
-  private static final Duration RELEASE_RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Grid grid;
   private final Timer timer;
   private final ParentVerifier verifier;
   private final AllowanceAgent allowances;
+  private final ReleaseQueue releases;
+  private final AtomicBoolean hasCloseHook = new AtomicBoolean();
   private final CompletableFuture<TerminationCause> termination;
   private final AtomicLong lastToken;
   private final String caller;
@@ -73,6 +78,7 @@ public final class OrderChecker {
     verifier = new ParentVerifier(grid, timer);
     termination = grid.getTermination();
     allowances = new AllowanceAgent(grid, timer, verifier, termination::isDone);
+    releases = new ReleaseQueue(grid, timer, termination::isDone);
   }
 
   /** Throws an {@link IllegalArgumentException} unless the member can open an allowance. */
@@ -90,9 +96,9 @@ public final class OrderChecker {
    * orders. A background thread obtains it within milliseconds, refills it, and shrinks it near a
    * limit.
    *
-   * <p>If this process dies, the allowance stays held until {@link
-   * AllowanceControls#releaseAllowance}. So open one for each logon at the venue, and send its
-   * orders on no other.
+   * <p>{@link Grid#close} and {@code stategrid stop} close it. If this process dies, the allowance
+   * stays held until {@link AllowanceControls#releaseAllowance}. So open one for each logon at the
+   * venue, and send its orders on no other.
    *
    * @param holder names it for operators: the name of this process's source, if it has one
    * @param maxAmount the most that it holds, in fixed point, up to 2^48. It is refilled at three
@@ -110,6 +116,9 @@ public final class OrderChecker {
     checkCopiedTables();
     if (!isListed(book)) {
       throw new IllegalArgumentException("book=" + book + " must be listed in a desk or the firm");
+    }
+    if (!hasCloseHook.getAndSet(true)) {
+      grid.addCloseHook(this::closeAllAllowances);
     }
     long id = lastToken.incrementAndGet();
     allowances.addAllowance(book, new AllowanceBalance(id, holder), maxAmount);
@@ -189,7 +198,7 @@ public final class OrderChecker {
       synchronized (check) {
         acceptedCount = check.balance.getAcceptedCount();
       }
-      awaitBalance(check, () -> check.balance.getRecordedCount() >= acceptedCount);
+      awaitBalance(check, getDeadlineNs(), () -> check.balance.getRecordedCount() >= acceptedCount);
     }
   }
 
@@ -201,13 +210,28 @@ public final class OrderChecker {
   public void closeAllowance(long book) {
     LocalCheck check = allowances.findCheck(book);
     if (check != null) {
-      synchronized (check) {
-        check.balance.stopOrders();
-        check.markChanged();
-      }
+      check.stopOrders();
       awaitRecords(book);
-      awaitBalance(check, () -> allowances.findCheck(book) != check);
+      awaitClose(check, getDeadlineNs());
     }
+  }
+
+  private void closeAllAllowances() {
+    long deadlineNs = getDeadlineNs();
+    allowances.closeAllowances().forEach(check -> awaitClose(check, deadlineNs));
+  }
+
+  private void awaitClose(LocalCheck check, long deadlineNs) {
+    awaitBalance(
+        check,
+        deadlineNs,
+        () ->
+            allowances.findCheck(check.book) != check
+                || (termination.isDone() && check.balance.isFinished()));
+  }
+
+  private long getDeadlineNs() {
+    return timer.getTimeNs() + grid.getConfig().getUpdateTimeout().toNanos();
   }
 
   /**
@@ -271,12 +295,16 @@ public final class OrderChecker {
     if (halt != null) {
       return recordRefusal(book, request, halt);
     }
+    releases.checkCapacity(book);
+    UpdateResult<OrderCheck> result = grid.update(reservation, book, request);
     OrderCheck check;
     try {
-      check = GridCalls.callProcessor(grid, reservation, scope, request);
+      check = GridCalls.getValue(scope, result);
     } catch (GridException exception) {
-      timer.scheduleTask(
-          0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
+      if (result.outcome() == Outcome.UNKNOWN) {
+        releases.scheduleRelease(
+            new Release(book, describeFailure(scope, request, exception), release));
+      }
       throw exception;
     }
     if (check.status() != RiskStatus.APPLIED) {
@@ -286,12 +314,12 @@ public final class OrderChecker {
     try {
       decision = verifyReservation(scope, check);
     } catch (RuntimeException exception) {
-      timer.scheduleTask(
-          0, () -> releaseOrder(book, describeFailure(scope, request, exception), release));
+      releases.scheduleRelease(
+          new Release(book, describeFailure(scope, request, exception), release));
       throw exception;
     }
     if (!decision.isAccepted()) {
-      releaseOrder(book, new Refusal(request, decision), release);
+      releases.releaseOrder(new Release(book, new Refusal(request, decision), release));
     }
     return decision;
   }
@@ -347,8 +375,7 @@ public final class OrderChecker {
   }
 
   /** Evaluates {@code condition} under the monitor of {@code check}. */
-  private void awaitBalance(LocalCheck check, BooleanSupplier condition) {
-    long deadlineNs = timer.getTimeNs() + grid.getConfig().getUpdateTimeout().toNanos();
+  private void awaitBalance(LocalCheck check, long deadlineNs, BooleanSupplier condition) {
     while (true) {
       boolean isRemoved = allowances.findCheck(check.book) != check;
       synchronized (check) {
@@ -443,13 +470,5 @@ public final class OrderChecker {
         check.status() == RiskStatus.HALTED || check.status() == RiskStatus.REDUCE_ONLY;
     OrderDecision halt = isHalt ? readBookHalts(book, false) : null;
     return halt != null ? halt : OrderDecision.fromCheck(check, book);
-  }
-
-  /** Makes one attempt, and repeats it in the background for as long as the member runs. */
-  private void releaseOrder(long book, Refusal request, Processor<Refusal, ChangeResult> release) {
-    if (!termination.isDone() && grid.update(release, book, request).value() == null) {
-      timer.scheduleTask(
-          RELEASE_RETRY_INTERVAL.toNanos(), () -> releaseOrder(book, request, release));
-    }
   }
 }

@@ -26,7 +26,9 @@ final class OrderProcessors {
       String caller,
       OrderArguments order,
       OrderCheck check) {
-    if (BookRows.getLimitRow(context).exists()) {
+    // The records of refusals would take the memory that is kept for fills.
+    if (BookRows.getLimitRow(context).exists()
+        && (check.status() == RiskStatus.APPLIED || !context.isRowMemoryLow())) {
       RiskScope book = RiskScope.ofBook(context.getRoutingKey());
       DecisionRows.addOrder(
           context,

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.Completion;
 import io.stategrid.Grid;
+import io.stategrid.Outcome;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
 import io.stategrid.risk.AllowanceProcessors.Reply;
@@ -44,6 +45,11 @@ final class ReportSender implements AutoCloseable {
     }
     completion.copyResultTo(result);
     return result.get();
+  }
+
+  /** Returns why the completed report was rejected, or null. */
+  @Nullable String findRejection() {
+    return completion.getOutcome() == Outcome.REJECTED ? completion.getError() : null;
   }
 
   @Override

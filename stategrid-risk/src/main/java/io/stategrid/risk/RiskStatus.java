@@ -78,5 +78,7 @@ public enum RiskStatus {
   /** The venue has not answered the order's last replacement. */
   REPLACEMENT_PENDING,
   /** In a {@link Decision}: the check has failed, or the replacement was rejected or not sent. */
-  WITHDRAWN
+  WITHDRAWN,
+  /** An owner's rows take 90% of its {@code max_row_memory}. The rest is kept for fills. */
+  ROW_MEMORY_LOW
 }

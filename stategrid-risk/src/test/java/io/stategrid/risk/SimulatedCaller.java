@@ -97,6 +97,13 @@ final class SimulatedCaller {
               SimulatedProcess process = caller.process;
               return switch (method.getName()) {
                 case "getConfig" -> config;
+                case "addCloseHook" -> null; // No simulated process closes its member.
+                case "getClusterValue" ->
+                    process
+                        .getNode()
+                        .getClusterAgent()
+                        .getCatalog()
+                        .getClusterValue((String) arguments[0]);
                 case "getTermination" -> new CompletableFuture<>();
                 case "getPartitionId" -> process.getClient().getPartitionId((long) arguments[0]);
                 case "getLossEpoch" -> process.getNode().getLossEpoch();

@@ -61,9 +61,13 @@ abstract class ClusterCommand implements Callable<Integer> {
   }
 
   ClusterConnection openConnection() throws IOException {
+    return openConnection(getTimeout());
+  }
+
+  ClusterConnection openConnection(Duration timeout) throws IOException {
     return new ClusterConnection(
         settings.createBuilder(),
         localAddress == null ? null : SettingParser.parseAddress("--local-address", localAddress),
-        getTimeout());
+        timeout);
   }
 }

@@ -6,18 +6,23 @@ import io.stategrid.cli.operator.MemberPoll.Answer;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
 import io.stategrid.internal.cluster.OperatorCommand;
 import io.stategrid.internal.config.SettingParser;
+import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.node.ExitReport;
 import io.stategrid.internal.platform.Platforms;
+import io.stategrid.risk.Allowance;
+import io.stategrid.risk.AllowanceControls;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,10 +36,12 @@ import picocli.CommandLine.Option;
             + " replicas, has left, or is named in --assume-exited.")
 public final class StopCommand extends ClusterCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_ALLOWANCE_STEP_TIMEOUT = Duration.ofSeconds(10);
   private static final long RECEIVE_INTERVAL_NS = 1_000_000;
 
   private final Map<Long, ExitReport> reportsByMemberId = new HashMap<>();
   private final Set<Long> exitedMemberIds = new HashSet<>();
+  private long ownMemberId;
 
   @Option(
       names = "--assume-exited",
@@ -45,24 +52,69 @@ public final class StopCommand extends ClusterCommand {
 
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
+    boolean mayHaveAllowances;
     try (ClusterConnection connection = openConnection()) {
       ClusterSurvey survey = connection.surveyAllMembers();
-      if (!survey.view().hasCoordinator()) {
-        throw new GridException(
-            "the cluster has no coordinator, so nothing was stopped; see 'stategrid status'");
+      if (!checkSurvey(survey, output)) {
+        return EXIT_NEGATIVE;
       }
-      List<String> refusals =
-          PartitionReasons.groupReasons(
-              survey.partitions(), partition -> findRefusal(survey, partition));
-      if (!refusals.isEmpty()) {
-        output.println(
-            "Nothing was stopped. Start members with new directories, and wait until the replicas"
-                + " have moved:");
-        refusals.forEach(refusal -> output.println("  " + refusal));
+      mayHaveAllowances = survey.view().catalog().hasTable(Allowance.TABLE.getId());
+    }
+    if (mayHaveAllowances) {
+      closeAllowances(output);
+    }
+    return stopCluster(output);
+  }
+
+  /** Returns whether the cluster may stop. */
+  private static boolean checkSurvey(ClusterSurvey survey, PrintWriter output) {
+    if (!survey.view().hasCoordinator()) {
+      throw new GridException(
+          "the cluster has no coordinator, so nothing was stopped; see 'stategrid status'");
+    }
+    List<String> refusals =
+        PartitionReasons.groupReasons(
+            survey.partitions(), partition -> findRefusal(survey, partition));
+    if (!refusals.isEmpty()) {
+      output.println(
+          "Nothing was stopped. Start members with new directories, and wait until the replicas"
+              + " have moved:");
+      refusals.forEach(refusal -> output.println("  " + refusal));
+    }
+    return refusals.isEmpty();
+  }
+
+  /**
+   * An application learns of the stop only when it can no longer close them. No failure prevents
+   * the stop.
+   */
+  private void closeAllowances(PrintWriter output) throws IOException, InterruptedException {
+    Duration timeout = Collections.min(List.of(getTimeout(), MAX_ALLOWANCE_STEP_TIMEOUT));
+    try (ClusterConnection connection = openConnection(timeout)) {
+      EmbeddedGrid grid = connection.startMember(Allowance.TABLE);
+      ownMemberId = grid.getNode().getMemberId();
+      connection.awaitAdmission(grid);
+      SortedSet<String> holders = new AllowanceControls(grid).closeLiveAllowances();
+      if (!holders.isEmpty()) {
+        output.printf(
+            "The allowances of holders=%s stay held, because those did not answer; see 'stategrid"
+                + " allowances' after the start.%n",
+            holders);
+      }
+    } catch (GridException exception) {
+      output.println("Any open allowance stays held: " + exception.getMessage());
+    }
+  }
+
+  private int stopCluster(PrintWriter output) throws IOException, InterruptedException {
+    try (ClusterConnection connection = openConnection()) {
+      ClusterSurvey survey = connection.surveyAllMembers();
+      if (!checkSurvey(survey, output)) {
         return EXIT_NEGATIVE;
       }
       List<SurveyedMember> members =
           survey.members().stream()
+              .filter(member -> member.memberId() != ownMemberId)
               .filter(member -> member.contact() != Contact.EXITED || member.isRecordedUp())
               .toList();
       output.printf("Stopping %d members.%n", members.stream().filter(survey::isUp).count());

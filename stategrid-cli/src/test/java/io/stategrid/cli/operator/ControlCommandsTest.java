@@ -220,6 +220,19 @@ class ControlCommandsTest {
   }
 
   @Test
+  void stopFreesAllowanceOfLiveHolder() throws InterruptedException {
+    checker.openAllowance(book, "gateway-1", 2000_0000);
+    cluster.waitForOutput("state=active held=2000 ", "allowances");
+    runCommand("stop").assertMatches(0, "Stopping 3 members", "has stopped");
+    checker.closeAllowance(book);
+    for (int index = 0; index < 3; index++) {
+      cluster.members.crash(index);
+    }
+    cluster.members.restartStoppedMembers();
+    runCommand("allowances").assertMatches(0, "0 allowances");
+  }
+
+  @Test
   void revokesAndReleasesAllowanceOfCrashedProcess() throws InterruptedException {
     OrderChecker holder = new OrderChecker(cluster.members.getMember(2));
     long id = holder.openAllowance(book, "gateway-1", 2000_0000);

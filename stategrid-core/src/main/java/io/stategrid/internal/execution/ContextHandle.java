@@ -36,6 +36,11 @@ final class ContextHandle implements ProcessorContext {
   }
 
   @Override
+  public boolean isRowMemoryLow() {
+    return getInvocation().isRowMemoryLow();
+  }
+
+  @Override
   public long getClusterValue(String name) {
     return getInvocation().getClusterValue(name);
   }

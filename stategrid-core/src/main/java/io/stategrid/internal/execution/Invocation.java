@@ -100,6 +100,7 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private long lossEpoch;
+  private boolean isRowMemoryLow;
   private Catalog catalog = Catalog.EMPTY;
   private boolean reusesHandles;
   private boolean isRejected;
@@ -301,6 +302,15 @@ final class Invocation implements ProcessorContext {
 
   void setLossEpoch(long lossEpoch) {
     this.lossEpoch = lossEpoch;
+  }
+
+  void setRowMemoryLow(boolean isLow) {
+    isRowMemoryLow = isLow;
+  }
+
+  @Override
+  public boolean isRowMemoryLow() {
+    return isRowMemoryLow;
   }
 
   void setCatalog(Catalog catalog) {

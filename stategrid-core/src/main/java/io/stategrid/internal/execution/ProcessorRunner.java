@@ -291,6 +291,10 @@ public final class ProcessorRunner {
     invocation.trimPools();
   }
 
+  public void setRowMemoryLow(boolean isLow) {
+    invocation.setRowMemoryLow(isLow);
+  }
+
   public boolean ignoresMemoryLimit(int processorId) {
     Registration<?, ?> registration = registrationsById.get(processorId);
     return registration != null && registration.processor.ignoresMemoryLimit();

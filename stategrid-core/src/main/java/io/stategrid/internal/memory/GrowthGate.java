@@ -27,6 +27,7 @@ public final class GrowthGate {
 
   private final MemberContext context;
   private final List<FullOwner> fullOwners = new ArrayList<>();
+  private long lowExpiryRunTimeNs = Long.MIN_VALUE;
   private final RowData row = new RowData();
 
   public GrowthGate(MemberContext context) {
@@ -36,6 +37,9 @@ public final class GrowthGate {
   /** Handles ROW_MEMORY. */
   public void onAnnouncement(long memberId, ClusterState state, MessageReader reader) {
     boolean isFull = reader.getBoolean();
+    if (reader.getBoolean()) {
+      lowExpiryRunTimeNs = context.getRunTimeNs() + ANNOUNCEMENT_TIMEOUT_NS;
+    }
     fullOwners.removeIf(owner -> owner.memberId() == memberId);
     Member member = state.findMember(memberId);
     if (isFull && member != null) {
@@ -45,6 +49,11 @@ public final class GrowthGate {
       fullOwners.add(
           new FullOwner(memberId, context.getRunTimeNs() + ANNOUNCEMENT_TIMEOUT_NS, error));
     }
+  }
+
+  /** Returns whether any owner has recently been low on row memory. */
+  public boolean hasLowOwner() {
+    return context.getRunTimeNs() <= lowExpiryRunTimeNs;
   }
 
   public boolean hasFullOwner() {

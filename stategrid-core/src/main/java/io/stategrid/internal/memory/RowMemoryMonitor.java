@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that the members' processes use besides rows. See journal/decisions/process-memory.md.
  *
  * <pre>
- * ROW_MEMORY: isFull u8
+ * ROW_MEMORY: isFull u8, isLow u8
  * </pre>
  */
 public final class RowMemoryMonitor implements ProblemSource {
@@ -49,6 +49,8 @@ public final class RowMemoryMonitor implements ProblemSource {
   private enum Usage {
     NORMAL,
     HIGH,
+    /** Processors are told to start no new work. */
+    NEARLY_FULL,
     FULL
   }
 
@@ -119,13 +121,18 @@ public final class RowMemoryMonitor implements ProblemSource {
       nextLogTimesNs[usage.ordinal()] = nowNs + LOG_INTERVAL_NS;
       LOGGER.log(Level.WARNING, createProblem().message());
     }
-    if (isRejectingGrowth()) {
+    if (isLow()) {
       remainingAnnouncementCount = RECOVERY_ANNOUNCEMENT_COUNT;
     }
     if (remainingAnnouncementCount > 0 && (usage != previous || nowNs >= nextAnnouncementNs)) {
       remainingAnnouncementCount--;
       nextAnnouncementNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
-      context.getWriter().begin(MessageType.ROW_MEMORY).putBoolean(isRejectingGrowth()).broadcast();
+      context
+          .getWriter()
+          .begin(MessageType.ROW_MEMORY)
+          .putBoolean(isRejectingGrowth())
+          .putBoolean(isLow())
+          .broadcast();
     }
   }
 
@@ -218,6 +225,10 @@ public final class RowMemoryMonitor implements ProblemSource {
     if (usedBytes >= fullBytes) {
       return Usage.FULL;
     }
+    long hysteresisBytes = usage.compareTo(Usage.NEARLY_FULL) >= 0 ? limitBytes / 64 : 0;
+    if (usedBytes >= limitBytes / 10 * 9 - hysteresisBytes) {
+      return Usage.NEARLY_FULL;
+    }
     return usedBytes >= limitBytes / 5 * 4 ? Usage.HIGH : Usage.NORMAL;
   }
 
@@ -229,6 +240,10 @@ public final class RowMemoryMonitor implements ProblemSource {
             - pool.getDuplicateRowBytes()
             - OTHER_ALLOCATIONS_BYTES;
     return Math.max(getRowBytes(), allocatedBytes / 5 * 4);
+  }
+
+  private boolean isLow() {
+    return hasAssignment && usage.compareTo(Usage.NEARLY_FULL) >= 0;
   }
 
   private boolean isRejectingGrowth() {
@@ -245,7 +260,9 @@ public final class RowMemoryMonitor implements ProblemSource {
     }
     String consequence = "; at 1.5 times the limit, this member stops if it has to write a copy. ";
     if (hasAssignment) {
-      consequence = "; at the limit, updates that add rows or bytes are rejected. ";
+      consequence =
+          "; from 90%, processors may refuse new work, and at the limit, updates that add rows or"
+              + " bytes are rejected. ";
     } else if (isOwner) {
       consequence = ", which includes the replicas that it keeps from an earlier assignment. ";
     }

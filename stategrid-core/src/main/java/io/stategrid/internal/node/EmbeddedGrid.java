@@ -343,6 +343,11 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
   }
 
   @Override
+  public void addCloseHook(Runnable hook) {
+    closer.addHook(hook);
+  }
+
+  @Override
   public long getClusterValue(String name) {
     return node.getClusterAgent().getCatalog().getClusterValue(name);
   }

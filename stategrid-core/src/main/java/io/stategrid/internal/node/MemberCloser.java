@@ -3,6 +3,11 @@ package io.stategrid.internal.node;
 import io.stategrid.GridException;
 import io.stategrid.internal.cluster.ClusterAgent;
 import io.stategrid.internal.failure.FailureLatch;
+import io.stategrid.internal.logging.MemberLogger;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -11,6 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * end the caller's wait without turning the handover into a crash. Thread-safe.
  */
 final class MemberCloser {
+  private static final Logger LOGGER = MemberLogger.of(MemberCloser.class);
+
+  private final Queue<Runnable> hooks = new ConcurrentLinkedQueue<>();
   private final Node node;
   private final AgentThread agent;
   private final Watchdog watchdog;
@@ -25,6 +33,10 @@ final class MemberCloser {
     this.watchdog = watchdog;
     this.failureLatch = failureLatch;
     leaveTimeoutNs = node.getContext().getConfig().getLeaveTimeout().toNanos();
+  }
+
+  void addHook(Runnable hook) {
+    hooks.add(hook);
   }
 
   /** Starts the close, unless another call has, and waits for its end or an interrupt. */
@@ -48,6 +60,7 @@ final class MemberCloser {
 
   private void closeMember() {
     try {
+      runHooks();
       leaveCluster();
     } catch (GridException exception) {
       // Otherwise the member has stopped meanwhile, and its termination has the cause.
@@ -59,6 +72,16 @@ final class MemberCloser {
     } finally {
       watchdog.stopMember();
       closed.countDown();
+    }
+  }
+
+  private void runHooks() {
+    for (Runnable hook; (hook = hooks.poll()) != null; ) {
+      try {
+        hook.run();
+      } catch (RuntimeException exception) {
+        LOGGER.log(Level.WARNING, "a close hook has failed", exception);
+      }
     }
   }
 

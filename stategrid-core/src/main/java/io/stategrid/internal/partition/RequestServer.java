@@ -199,6 +199,7 @@ final class RequestServer {
       } else {
         int awaitedDistance = (int) (sequence - lowestAwaited);
         LogEntry.begin(entry, primary.getEpoch(), callerId, sequence, awaitedDistance, routingKey);
+        runner.setRowMemoryLow(growthGate.hasLowOwner());
         if (!runner.tryExecute(primary, processorId, reader.getBuffer(), offset, length, entry)) {
           context.increment(Counter.REQUESTS_DROPPED);
           return true;

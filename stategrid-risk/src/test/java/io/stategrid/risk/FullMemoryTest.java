@@ -1,0 +1,92 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.stategrid.Grid;
+import io.stategrid.Outcome;
+import io.stategrid.Table;
+import io.stategrid.testkit.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A listed book, on members whose row memory an application's table fills. */
+@Timeout(120)
+class FullMemoryTest {
+  public record Filler(String text) {}
+
+  private static final RiskModel MODEL = new RiskModel();
+  private static final Table<Filler> FILLERS = Table.of("fillers", Filler.class);
+  private static final long BOOK = 1;
+  private static final long INSTRUMENT = 7;
+
+  private TestCluster cluster;
+  private Grid grid;
+  private OrderChecker checker;
+  private long fillerCount;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster =
+        TestCluster.start(
+            directory,
+            3,
+            builder -> MODEL.registerWith(builder).addTable(FILLERS).setMaxRowMemory(2 << 20));
+    grid = cluster.getMember(0);
+    grid.update(RiskModel.CREATE_BOOK, BOOK, new AmountArguments(1_000_000)).getValueOrThrow();
+    grid.update(RiskModel.MARK, BOOK, new MarkArguments(INSTRUMENT, 1, 1)).getValueOrThrow();
+    new RiskControls(grid).changeLimits(RiskScope.FIRM, new LimitChange().addBooks(List.of(BOOK)));
+    checker = new OrderChecker(grid);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesOrdersWhileFillsStillFit() throws InterruptedException {
+    int orderCount = 0;
+    RiskStatus status;
+    while ((status = checker.reserveOrder(BOOK, createOrder("o" + orderCount)).status())
+        == RiskStatus.APPLIED) {
+      orderCount++;
+      assertEquals(Outcome.APPLIED, addFiller());
+    }
+    assertEquals(RiskStatus.ROW_MEMORY_LOW, status);
+    for (int index = 0; index < orderCount; index++) {
+      TradeArguments fill = new TradeArguments(INSTRUMENT, 1, 1, "e" + index, "o" + index);
+      assertEquals(Outcome.APPLIED, grid.update(MODEL.getTradeProcessor(), BOOK, fill).outcome());
+    }
+    for (long key = 0; key < fillerCount; key++) {
+      grid.delete(FILLERS, key, 0);
+    }
+    FirmFixture.waitUntil(() -> checker.reserveOrder(BOOK, createOrder("later")).isAccepted());
+  }
+
+  @Test
+  void allowanceRecordsItsLastOrderAndAcceptsNoMore() throws InterruptedException {
+    checker.openAllowance(BOOK, "holder", 1000);
+    FirmFixture.waitUntil(
+        () -> checker.tryReserve(BOOK, createOrder("first")) == RiskStatus.APPLIED);
+    while (addFiller() == Outcome.APPLIED) {}
+    checker.tryReserve(BOOK, createOrder("last"));
+    checker.awaitRecords(BOOK);
+    assertNotEquals(RiskStatus.APPLIED, checker.tryReserve(BOOK, createOrder("late")));
+    checker.closeAllowance(BOOK);
+    assertEquals(0, new AllowanceControls(grid).listAllowances(BOOK).size());
+  }
+
+  private Outcome addFiller() {
+    return grid.put(FILLERS, fillerCount++, 0, new Filler("x".repeat(8000))).outcome();
+  }
+
+  private static OrderArguments createOrder(String orderId) {
+    return new OrderArguments(INSTRUMENT, 1, 1, orderId);
+  }
+}

@@ -427,7 +427,8 @@ public final class OrderChecker {
         OrderDecision refusal =
             parentHalt != null ? parentHalt : bookHalt != null ? bookHalt : excess;
         if (refusal != null && refusal.status() == RiskStatus.REDUCE_ONLY && check.closing()) {
-          return new OrderDecision(RiskStatus.ALLOWANCE_UNCONFIRMED, book, refusal.detail());
+          return new OrderDecision(
+              RiskStatus.ALLOWANCE_UNCONFIRMED, book, OrderDecision.UNCONFIRMED_DETAIL);
         }
         return refusal != null ? refusal : new OrderDecision(RiskStatus.APPLIED, book, "");
       }

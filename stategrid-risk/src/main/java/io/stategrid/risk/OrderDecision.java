@@ -10,6 +10,9 @@ import java.math.BigDecimal;
  * @param detail the values or the halts behind a refusal; may be empty
  */
 public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
+  static final String UNCONFIRMED_DETAIL =
+      "an allowance may have unrecorded orders; if this lasts, see 'stategrid allowances'";
+
   public boolean isAccepted() {
     return status == RiskStatus.APPLIED;
   }
@@ -32,6 +35,7 @@ public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
                       Instrument.decodeQuantity(limit, decimalPlaces).toPlainString());
           case PRICE_OUTSIDE_COLLAR ->
               "the price is basisPoints=%d from the mark, beyond collar=%d".formatted(value, limit);
+          case ALLOWANCE_UNCONFIRMED -> UNCONFIRMED_DETAIL;
           default -> "";
         };
     return new OrderDecision(status, scope, detail);

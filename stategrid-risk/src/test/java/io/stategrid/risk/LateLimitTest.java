@@ -82,8 +82,31 @@ class LateLimitTest extends BookFixture {
     order.setLong(OrderState.PRICE, 10);
     order.setLong(OrderState.LEAVES, 90);
     book.putRecord(OrderState.CLOSED_TABLE, "a", order.get());
+    book.putRecord(BookExposure.TABLE, BookExposure.KEY, BookExposure.TABLE.newRow().get());
     createBook();
     assertHeadroom(100);
+  }
+
+  @Test
+  void statementReservesClosedOrderOfBookWithoutAnyOtherRow() {
+    OrderReport status = createStatus("a", 0, 90);
+    Row<OrderState> order = OrderState.CLOSED_TABLE.newRow();
+    order.setLong(OrderState.INSTRUMENT, INSTRUMENT);
+    order.setInt(OrderState.SIDE, 1);
+    order.setLong(OrderState.PRICE, 10);
+    order.setLong(OrderState.LEAVES, 90);
+    book.putRecord(OrderState.CLOSED_TABLE, status.orderId(), order.get());
+    createBook();
+    reconcileBook(status);
+    assertHeadroom(100);
+  }
+
+  @Test
+  void newBookVisitsNoClosedOrder() {
+    InMemoryBook newBook = new InMemoryBook();
+    newBook.update(RiskModel.CLOSE_ORDER, new IdArguments("a"));
+    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
+    assertEquals(0, newBook.getListedRowCount());
   }
 
   @Test

@@ -393,10 +393,11 @@ final class ClusterConnection implements AutoCloseable {
   private String describeSilence(List<InetSocketAddress> addresses, @Nullable String refusal) {
     return refusal != null
         ? refusal
-        : "no member at %s answered within timeout=%s"
+        : "no member at %s answered within timeout=%s%s"
             .formatted(
                 addresses.stream().map(SettingParser::formatAddress).toList(),
-                SettingParser.formatDuration(timeout));
+                SettingParser.formatDuration(timeout),
+                seedConnection.describeDefaultSeed());
   }
 
   private static long getTimeNs() {

@@ -79,14 +79,7 @@ abstract class ControlCommand extends ClusterCommand {
     /** Prints one line for each halt of {@code scope}, and returns their number. */
     int printHalts(RiskScope scope) {
       List<Halt> halts = listHalts(scope);
-      for (Halt halt : halts) {
-        output.printf(
-            "%s is %s%s: %s%n",
-            formatScope(scope),
-            halt.reduceOnly() ? "reduce-only" : "halted",
-            halt.timeMs() == 0 ? "" : " since " + Instant.ofEpochMilli(halt.timeMs()),
-            halt.reason());
-      }
+      halts.forEach(halt -> output.println(formatHalt(formatScope(scope), halt)));
       return halts.size();
     }
 
@@ -98,6 +91,15 @@ abstract class ControlCommand extends ClusterCommand {
           + (parent == null || parent.equals(RiskScope.FIRM) ? 0 : printHalts(parent))
           + (scope.equals(RiskScope.FIRM) ? 0 : printHalts(RiskScope.FIRM));
     }
+  }
+
+  static String formatHalt(String scopeName, Halt halt) {
+    return "%s is %s%s: %s"
+        .formatted(
+            scopeName,
+            halt.reduceOnly() ? "reduce-only" : "halted",
+            halt.timeMs() == 0 ? "" : " since " + Instant.ofEpochMilli(halt.timeMs()),
+            halt.reason());
   }
 
   /** Returns the exit code. */

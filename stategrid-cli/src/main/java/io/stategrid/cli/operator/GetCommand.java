@@ -10,21 +10,26 @@ import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Halt;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.InstrumentArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.PositionTerms;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.Valuation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -35,8 +40,10 @@ import picocli.CommandLine.Parameters;
         "Shows a book's limit, exposure, headroom and the given positions at one version. Exits"
             + " with 1 if one is absent.")
 public final class GetCommand extends ClusterCommand {
+  private record ParentHalts(boolean isHalted, List<String> lines) {}
+
   /** Reads can work while updates do not, as on a full disk. */
-  private static final long MARK_CHECK_TIMEOUT_SECONDS = 5;
+  private static final long SECONDARY_TIMEOUT_SECONDS = 5;
 
   private static final String UNCHECKED_MARK =
       " (the mark's validity is unknown, because the partition ran no update)";
@@ -57,6 +64,7 @@ public final class GetCommand extends ClusterCommand {
   @Override
   int execute(PrintWriter output) throws IOException, InterruptedException {
     List<String> markNotes;
+    ParentHalts parentHalts;
     try (ClusterConnection connection = openConnection()) {
       // It does not wait for the other partitions, which may be unavailable.
       Grid grid = connection.startMember();
@@ -73,6 +81,7 @@ public final class GetCommand extends ClusterCommand {
         readRows(connection, grid);
       }
       output.printf("book=%s partition=%d%n", registry.formatId(book), grid.getPartitionId(book));
+      parentHalts = readParentHalts(grid, registry);
       markNotes = describeMarks(grid);
     }
     printRow(
@@ -86,9 +95,14 @@ public final class GetCommand extends ClusterCommand {
                     formatAmount(value.used()),
                     formatAmount(value.openBuyAmount()),
                     formatAmount(value.openSellAmount()),
-                    value.halted()));
+                    value.halted() || parentHalts.isHalted()));
     printRow(output, "exposure", exposure, value -> formatAmount(value.exposure()));
-    output.println("new orders: " + describeHeadroom(limit, exposure));
+    output.println(
+        "new orders: "
+            + (parentHalts.isHalted()
+                ? "rejected, because a parent is halted"
+                : describeHeadroom(limit, exposure)));
+    parentHalts.lines().forEach(output::println);
     for (int index = 0; index < positions.size(); index++) {
       String markNote = markNotes.get(index);
       Instrument instrument = instruments.get(index);
@@ -106,6 +120,38 @@ public final class GetCommand extends ClusterCommand {
                       markNote));
     }
     return exposure.exists() && positions.stream().allMatch(Row::exists) ? 0 : EXIT_NEGATIVE;
+  }
+
+  /**
+   * The book's own partition suffices for this command, so it does not wait long for the firm's.
+   */
+  private ParentHalts readParentHalts(Grid grid, Registry registry) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              RiskControls controls = new RiskControls(grid);
+              List<String> lines = new ArrayList<>();
+              boolean isHalted = false;
+              for (RiskScope parent :
+                  Stream.of(controls.findParent(book), RiskScope.FIRM)
+                      .filter(Objects::nonNull)
+                      .distinct()
+                      .toList()) {
+                for (Halt halt : controls.readHalts(parent)) {
+                  isHalted |= !halt.reduceOnly();
+                  lines.add(ControlCommand.formatHalt(parent.formatName(registry), halt));
+                }
+              }
+              return new ParentHalts(isHalted, lines);
+            },
+            Thread.ofVirtual()::start)
+        .orTimeout(SECONDARY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(_ ->
+            new ParentHalts(
+                false,
+                List.of(
+                    "The halts of its desk and the firm are unknown, because their partition did"
+                        + " not answer.")))
+        .join();
   }
 
   private void readRows(ClusterConnection connection, Grid grid) throws InterruptedException {
@@ -193,8 +239,7 @@ public final class GetCommand extends ClusterCommand {
                           case REJECTED -> " (no valid mark, so orders are rejected)";
                           default -> UNCHECKED_MARK;
                         })
-                    .completeOnTimeout(
-                        UNCHECKED_MARK, MARK_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                    .completeOnTimeout(UNCHECKED_MARK, SECONDARY_TIMEOUT_SECONDS, TimeUnit.SECONDS))
             .toList();
     return notes.stream().map(CompletableFuture::join).toList();
   }

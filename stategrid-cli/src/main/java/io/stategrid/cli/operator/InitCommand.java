@@ -22,6 +22,11 @@ import picocli.CommandLine.Option;
       "Run it once in a cluster's life, and never from a start-up script."
     })
 public final class InitCommand extends ClusterCommand {
+  private static final String RESTORE_REMEDY =
+      "stop every process of the old cluster, also its applications. Then stop the new members,"
+          + " which may have stored its state, and start them with empty data directories and no"
+          + " cluster_id.";
+
   @Option(
       names = "--from-backup",
       paramLabel = "DIRECTORY",
@@ -49,10 +54,21 @@ public final class InitCommand extends ClusterCommand {
     if (status.kind() == CreationStatus.Kind.CREATED) {
       reportStatus(connection, status, output);
     }
-    if (!run.isPending()) {
-      output.println(
-          "Did not restore the backup: the cluster is open already. A restore needs members with"
-              + " empty data directories, and no cluster_id.");
+    boolean isPending;
+    try {
+      isPending = run.isPending();
+    } catch (GridException exception) {
+      throw status.kind() == CreationStatus.Kind.CREATED
+          ? exception
+          : new GridException(
+              "did not restore the backup, because %s. Unless that is this restore's cluster: %s Cause: %s"
+                  .formatted(status.description(), RESTORE_REMEDY, exception.getMessage()),
+              exception);
+    }
+    if (!isPending) {
+      output.printf(
+          "Did not restore the backup: the cluster is open already (%s). For a restore: %s%n",
+          status.description(), RESTORE_REMEDY);
       return EXIT_NEGATIVE;
     }
     run.restoreBackup();

@@ -119,6 +119,23 @@ class BackupCommandTest {
   }
 
   @Test
+  void restoreNamesApplicationOfOldCluster() throws IOException {
+    startMembers();
+    runCommand("init").assertMatches(0);
+    GridConfig config = createBuilder(2).setOwnPartitions(false).build();
+    EmbeddedGrid application = EmbeddedGrid.join(config, Platforms.openNative(config));
+    members.forEach(EmbeddedGrid::halt);
+    members.add(application);
+    for (int index = 0; index < 2; index++) {
+      GridConfig empty =
+          createBuilder(index).setDataDirectory(directory.resolve("empty-" + index)).build();
+      members.add(EmbeddedGrid.start(empty, Platforms.openNative(empty)));
+    }
+    runCommand("init", "--from-backup", FORMAT_1_BACKUP, "--timeout", "8s")
+        .assertMatches(2, SettingParser.formatAddress(addresses.get(2)), "empty data directories");
+  }
+
+  @Test
   void refusesEveryDamagedFileBeforeItContactsACluster() throws IOException {
     Path backup = directory.resolve("backup");
     FileTrees.replaceTree(FORMAT_1_BACKUP, backup);

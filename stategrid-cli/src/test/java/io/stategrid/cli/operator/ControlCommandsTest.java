@@ -233,6 +233,15 @@ class ControlCommandsTest {
   }
 
   @Test
+  void getShowsHaltsOfParents() {
+    runCommand("halt --firm --reason margin --reduce-only").assertMatches(0);
+    runCommand("get EQ-1").assertMatches(0, "halted=false", "firm is reduce-only");
+    runCommand("halt --desk Equities --reason news").assertMatches(0);
+    runCommand("get EQ-1")
+        .assertMatches(0, "halted=true", "new orders: rejected", "desk=Equities is halted");
+  }
+
+  @Test
   void revokesAndReleasesAllowanceOfCrashedProcess() throws InterruptedException {
     OrderChecker holder = new OrderChecker(cluster.members.getMember(2));
     long id = holder.openAllowance(book, "gateway-1", 2000_0000);
@@ -269,6 +278,7 @@ class ControlCommandsTest {
     runCommand("set-limit --firm --collar 1").assertMatches(2, "only a book");
     runCommand("set-limit --book NEW --create --net 5 --add-books EQ-1")
         .assertMatches(2, "only a desk");
+    runCommand("set-limit --book NEW --net 5").assertMatches(2, "pass --create");
     runCommand("limits --book NEW").assertMatches(2, "not a registered name");
     runCommand("halt --firm --reason x --timeout 0s").assertMatches(2, "--timeout=0s");
     runCommand("orders --book 77").assertMatches(2, "book=77");

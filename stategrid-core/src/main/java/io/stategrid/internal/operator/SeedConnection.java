@@ -315,8 +315,15 @@ public final class SeedConnection implements AutoCloseable {
 
   private GridException createSilenceError() {
     return new GridException(
-        "no member at %s answered within timeout=%s"
-            .formatted(seeds, SettingParser.formatDuration(timeout)));
+        "no member at %s answered within timeout=%s%s"
+            .formatted(seeds, SettingParser.formatDuration(timeout), describeDefaultSeed()));
+  }
+
+  /** Returns a suffix for an error, or "" if the settings have seeds. */
+  public String describeDefaultSeed() {
+    return config.getSeeds().isEmpty()
+        ? "; the settings have no seeds, so that is the default address"
+        : "";
   }
 
   private GridException createTimeoutError(String cause) {

@@ -100,6 +100,7 @@ final class InMemoryCluster {
   private synchronized Object callMethod(String name, Object[] arguments) {
     return switch (name) {
       case "getConfig" -> CONFIG;
+      case "addCloseHook" -> null;
       case "getTermination" -> new CompletableFuture<>();
       case "getPartitionId" -> getPartitionId((long) arguments[0]);
       case "getLossEpoch" -> lossEpoch;

@@ -21,7 +21,7 @@ final class DropCopyChecker {
   /** How long a copy may precede the booking of its original. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
-  private record Copy(long book, VenueReport report, long arrivalTimeNs) {}
+  private record Copy(long book, VenueReport report, int messageNumber, long arrivalTimeNs) {}
 
   private final RiskClient risk;
   private final Queue<Copy> earlyCopies = new ConcurrentLinkedQueue<>();
@@ -33,20 +33,35 @@ final class DropCopyChecker {
     this.risk = risk;
   }
 
-  void addCopy(long book, VenueReport report) {
-    Copy copy = new Copy(book, report, System.nanoTime());
+  void addCopy(long book, VenueReport report, int messageNumber) {
+    Copy copy = new Copy(book, report, messageNumber, System.nanoTime());
     if (!isBooked(copy)) {
       earlyCopies.add(copy);
     }
   }
 
-  /** Must not run concurrently with itself. */
+  /** Returns the MsgSeqNum of the oldest copy that a crash would forget, or the greatest int. */
+  int getFirstUncomparedNumber() {
+    Copy copy = earlyCopies.peek();
+    return copy == null ? Integer.MAX_VALUE : copy.messageNumber();
+  }
+
+  /** Must not run concurrently with itself, or with {@link #close}. */
   void checkCopies() {
     missingCopies.removeIf(this::resolveCopy);
+    suspendSourcesOfMissingCopies(GRACE_PERIOD);
+  }
+
+  /** Compares the pending copies at once, because a sequence reset may prevent their resend. */
+  void close() {
+    suspendSourcesOfMissingCopies(Duration.ZERO);
+  }
+
+  private void suspendSourcesOfMissingCopies(Duration minAge) {
     Set<Long> suspendedBooks = new HashSet<>();
     long nowNs = System.nanoTime();
     for (Copy copy; (copy = earlyCopies.peek()) != null; earlyCopies.remove()) {
-      if (nowNs - copy.arrivalTimeNs() < GRACE_PERIOD.toNanos()) {
+      if (nowNs - copy.arrivalTimeNs() < minAge.toNanos()) {
         return;
       }
       if (!isBooked(copy)) {

@@ -27,10 +27,14 @@ final class FixSession extends IoFilterAdapter {
   private final AtomicInteger callbackCount = new AtomicInteger();
   private volatile @Nullable Session session;
   private volatile int lastNumber;
+  private volatile long arrivalTimeNs = System.nanoTime();
+  private volatile long callbackStartNs;
   private volatile @Nullable SavedNumberStore store;
 
-  MessageStore wrapStore(MessageStore file, IntSupplier firstUnsavedNumber) {
-    SavedNumberStore newStore = new SavedNumberStore(file, firstUnsavedNumber);
+  MessageStore wrapStore(
+      MessageStore file, IntSupplier firstUnsavedNumber, IntSupplier firstUncomparedNumber) {
+    SavedNumberStore newStore =
+        new SavedNumberStore(file, firstUnsavedNumber, firstUncomparedNumber);
     store = newStore;
     return newStore;
   }
@@ -49,6 +53,7 @@ final class FixSession extends IoFilterAdapter {
 
   @Override
   public void messageReceived(NextFilter next, IoSession connection, Object message) {
+    arrivalTimeNs = System.nanoTime();
     if (message instanceof String text) {
       recordArrival(text);
     }
@@ -58,6 +63,15 @@ final class FixSession extends IoFilterAdapter {
   /** Returns whether the message was transmitted. It is never resent. */
   boolean sendMessage(Message message) {
     return getSession().send(message);
+  }
+
+  void sendHeartbeat() {
+    getSession().generateHeartbeat();
+  }
+
+  /** Returns the {@link System#nanoTime} of the venue's newest message, processed or not. */
+  long getArrivalTimeNs() {
+    return arrivalTimeNs;
   }
 
   /** QuickFIX/J connects again by itself. */
@@ -117,6 +131,9 @@ final class FixSession extends IoFilterAdapter {
 
   /** During {@code callback}, the session may be waiting for the grid instead of the venue. */
   void runCallback(Runnable callback) {
+    if (callbackCount.get() == 0) {
+      callbackStartNs = System.nanoTime();
+    }
     callbackCount.incrementAndGet();
     try {
       callback.run();
@@ -127,6 +144,11 @@ final class FixSession extends IoFilterAdapter {
 
   boolean isInCallback() {
     return callbackCount.get() > 0;
+  }
+
+  /** Returns for how long the running callback has lasted, or 0. */
+  long getCallbackDurationNs() {
+    return isInCallback() ? System.nanoTime() - callbackStartNs : 0;
   }
 
   private synchronized void recordArrival(String text) {

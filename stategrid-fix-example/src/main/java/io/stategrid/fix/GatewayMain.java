@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
-import io.stategrid.GridException;
 import io.stategrid.Table;
 import io.stategrid.TerminationCause;
 import io.stategrid.risk.NameEntry;
@@ -16,7 +15,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,16 +76,10 @@ public final class GatewayMain {
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "fix-shutdown"));
       CompletableFuture<Void> exit =
           grid.getTermination().thenAcceptAsync(cause -> exitAfterTermination(cause, gateway));
-      Registry registry = new Registry(grid);
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-      for (String line; (line = input.readLine()) != null; ) {
-        try {
-          IO.println(RequestLine.submitRequest(line.strip(), gateway, registry));
-        } catch (IllegalArgumentException
-            | ArithmeticException
-            | GridException
-            | UncheckedIOException exception) {
-          IO.println("not sent: line=" + line + ": " + exception.getMessage());
+      try (RequestQueue requests = new RequestQueue(gateway, new Registry(grid), IO::println)) {
+        for (String line; (line = input.readLine()) != null; ) {
+          requests.submitLine(line.strip());
         }
       }
       exit.cancel(false);

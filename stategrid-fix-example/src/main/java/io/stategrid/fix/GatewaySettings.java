@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import quickfix.ConfigError;
+import quickfix.FieldConvertError;
 import quickfix.FileStoreFactory;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -81,6 +82,14 @@ record GatewaySettings(
     return new BigDecimal(text).movePointRight(RiskModel.DECIMAL_PLACES).longValueExact();
   }
 
+  Duration getHeartbeatInterval(SessionSettings settings) throws ConfigError {
+    try {
+      return Duration.ofSeconds(settings.getLong(sessionId, Session.SETTING_HEARTBTINT));
+    } catch (FieldConvertError exception) {
+      throw new ConfigError(exception);
+    }
+  }
+
   private static SessionID getSessionId(SessionSettings settings) throws ConfigError {
     List<SessionID> sessionIds = new ArrayList<>();
     settings.sectionIterator().forEachRemaining(sessionIds::add);
@@ -92,6 +101,8 @@ record GatewaySettings(
 
   void applyRequiredSettings(SessionSettings settings) {
     REQUIRED_SETTINGS.forEach((name, value) -> settings.setBool(sessionId, name, value));
+    // HeartbeatMonitor replaces that check.
+    settings.setBool(sessionId, Session.SETTING_DISABLE_HEART_BEAT_CHECK, true);
     // Otherwise the start reads the header of each message that an earlier release has stored.
     settings.setLong(sessionId, FileStoreFactory.SETTING_FILE_STORE_MAX_CACHED_MSGS, 0);
   }

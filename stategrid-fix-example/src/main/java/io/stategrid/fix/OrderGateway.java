@@ -24,19 +24,21 @@ public final class OrderGateway implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATEMENT_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration STORE_INTERVAL = Duration.ofMillis(20);
 
   private final SessionID sessionId;
   private final RiskClient risk;
   private final SessionBooks books;
   private final ReportPipeline pipeline;
+  private final DropCopyChecker copies;
   private final OrderSender sender;
   private final SocketInitiator initiator;
 
   /** Has a thread for each task, because each may wait for the grid. */
   private final ScheduledExecutorService pollExecutor =
       Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
+          5, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
 
   private boolean isClosed;
 
@@ -57,19 +59,23 @@ public final class OrderGateway implements AutoCloseable {
     FixSession session = new FixSession();
     OrderIndex orders = new OrderIndex(sessionId.toString());
     books = new SessionBooks(risk, session, gatewaySettings.books());
-    DropCopyChecker copies = new DropCopyChecker(risk);
+    copies = new DropCopyChecker(risk);
     ReportHandler reports = new ReportHandler(risk, books, orders, copies, pipeline);
     StatementApplier applier = new StatementApplier(risk, books, orders, pipeline);
     StatementRequester statements =
         new StatementRequester(risk, session, books, applier, gatewaySettings.statementTimeout());
     SessionHandler handler = new SessionHandler(session, books, reports, statements);
+    HeartbeatMonitor heartbeats =
+        new HeartbeatMonitor(session, gatewaySettings.getHeartbeatInterval(settings));
     sender = new OrderSender(risk, session, books, orders, reports);
     initiator =
         new SocketInitiator(
             handler,
             id ->
                 session.wrapStore(
-                    new FileStoreFactory(settings).create(id), pipeline::getFirstUnsavedNumber),
+                    new FileStoreFactory(settings).create(id),
+                    pipeline::getFirstUnsavedNumber,
+                    copies::getFirstUncomparedNumber),
             settings,
             new FileLogFactory(settings),
             new MessageFactory());
@@ -87,6 +93,7 @@ public final class OrderGateway implements AutoCloseable {
     GapMonitor gapMonitor = new GapMonitor(session, books);
     scheduleTask(statements::pollStatement, STATEMENT_POLL_INTERVAL);
     scheduleTask(session::writeSavedNumber, STORE_INTERVAL);
+    scheduleTask(heartbeats::pollHeartbeat, HEARTBEAT_POLL_INTERVAL);
     scheduleTask(handler::pollLeases, POLL_INTERVAL);
     scheduleTask(
         () -> {
@@ -155,9 +162,13 @@ public final class OrderGateway implements AutoCloseable {
     pollExecutor.close();
     books.suspendAllBooks("the gateway is closed");
     try {
+      copies.close();
       StatementApplier.forEachBook(books.getBooks(), risk.getAllowances()::closeAllowance);
     } catch (GridException exception) {
-      LOGGER.log(Level.WARNING, "the next start frees the allowances: " + exception.getMessage());
+      LOGGER.log(
+          Level.WARNING,
+          "the next start compares the drop copies and frees the allowances: "
+              + exception.getMessage());
     }
   }
 

@@ -178,7 +178,7 @@ final class ReportHandler {
     }
     if (report.isDropCopy()) {
       if (report.isExecution()) {
-        copies.addCopy(book, report);
+        copies.addCopy(book, report, messageNumber);
       }
     } else if (!report.isLeg() || report.isExecution()) {
       applyReport(report, orders.createOrder(report, book, Set.of()), messageNumber);

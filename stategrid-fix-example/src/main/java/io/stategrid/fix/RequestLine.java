@@ -5,6 +5,7 @@ import io.stategrid.risk.RiskStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +23,16 @@ final class RequestLine {
   private static final int MAX_LINE_LENGTH = 4000;
 
   private RequestLine() {}
+
+  static boolean isCancellation(String line) {
+    return line.length() <= MAX_LINE_LENGTH && CANCELLATION.matcher(line).matches();
+  }
+
+  /** Returns the first and the last field, which include each ClOrdID of the line. */
+  static Set<String> listIds(String line) {
+    List<String> fields = List.of(WHITESPACE.split(line, -1));
+    return Set.copyOf(List.of(fields.getFirst(), fields.getLast()));
+  }
 
   /** Returns the request's id, a space and its status. */
   static String submitRequest(String line, OrderGateway gateway, Registry registry) {

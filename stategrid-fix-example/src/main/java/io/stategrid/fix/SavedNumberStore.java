@@ -15,10 +15,14 @@ import quickfix.MessageStore;
 final class SavedNumberStore implements MessageStore, Closeable {
   private final MessageStore file;
   private final IntSupplier firstUnsavedNumber;
+  private final IntSupplier firstUncomparedNumber;
   private volatile int nextTargetNumber;
   private boolean isClosed;
 
-  SavedNumberStore(MessageStore file, IntSupplier firstUnsavedNumber) {
+  /** {@code firstUncomparedNumber} supplies the MsgSeqNum of the oldest pending drop copy. */
+  SavedNumberStore(
+      MessageStore file, IntSupplier firstUnsavedNumber, IntSupplier firstUncomparedNumber) {
+    this.firstUncomparedNumber = firstUncomparedNumber;
     this.file = file;
     this.firstUnsavedNumber = firstUnsavedNumber;
     try {
@@ -37,7 +41,7 @@ final class SavedNumberStore implements MessageStore, Closeable {
 
   /** Stores the saved number. One write, and one sync, covers any number of messages. */
   synchronized void writeSavedNumber() throws IOException {
-    int savedNumber = getSavedNumber();
+    int savedNumber = Math.min(getSavedNumber(), firstUncomparedNumber.getAsInt());
     if (!isClosed && savedNumber != file.getNextTargetMsgSeqNum()) {
       file.setNextTargetMsgSeqNum(savedNumber);
     }

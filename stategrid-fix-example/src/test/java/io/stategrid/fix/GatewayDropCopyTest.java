@@ -68,6 +68,15 @@ class GatewayDropCopyTest extends VenueModelFixture {
   }
 
   @Test
+  void copyThatPrecedesCloseRevealsOmittedExecution() throws Exception {
+    List<String> fills = new ArrayList<>();
+    model.omitReports(() -> fills.add(model.fillOrder(order, 40, "")));
+    sendCopy(copySession, fills.getFirst());
+    copyGateway.close();
+    waitUntil(() -> getQuantity(INSTRUMENT) == 40);
+  }
+
+  @Test
   void haltsForCopyThatNoStatementLists() throws Exception {
     sendCopy(copySession, model.createReport(order, "F", "32=40|31=1"));
     awaitHalt();

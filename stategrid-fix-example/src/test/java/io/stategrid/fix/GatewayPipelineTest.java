@@ -9,6 +9,7 @@ import io.stategrid.UpdateResult;
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.AllowanceControls;
 import io.stategrid.risk.LimitChange;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
@@ -20,9 +21,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Reports in flight, and orders from the allowance. */
@@ -82,6 +85,60 @@ class GatewayPipelineTest extends VenueModelFixture {
       heldUpdates.remove().run();
     }
     releaseUpdates();
+  }
+
+  @Test
+  void keepsSessionAndCancelsWhileReportWaitsForGrid() throws Exception {
+    startGateway(createHoldingMember(), "HeartBtInt=2");
+    ModelOrder order = placeOrder("a", 100);
+    heldProcessor = REPORT_PROCESSOR;
+    model.fillOrder(order, 1, "");
+    // These heartbeats outlast the timeout of 4.8 s, and the gateway's must continue.
+    long firstCount = countMessages("0");
+    for (int index = 0; index < 40 || countMessages("0") < firstCount + 6; index++) {
+      assertTrue(session.isLoggedOn());
+      session.sendMessage("0", "");
+      Thread.sleep(200);
+    }
+    assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
+    releaseUpdates();
+    assertUninterrupted(1, 99);
+  }
+
+  @Test
+  void inputLineOfCancellationOvertakesWaitingOrder() throws Exception {
+    CompletableFuture<Void> gridReturn = new CompletableFuture<>();
+    UpdateInterceptor interceptor =
+        (name, update) -> {
+          if (name.equals(heldProcessor)) {
+            gridReturn.join();
+          }
+          return update.call();
+        };
+    startGateway(interceptor.createMember(grid));
+    placeOrder("a", 100);
+    heldProcessor = "risk.reserve_checked_order";
+    List<String> replies = new CopyOnWriteArrayList<>();
+    try (RequestQueue requests = new RequestQueue(gateway, new Registry(grid), replies::add)) {
+      Stream.of("b " + book + " 7 1 1", "c cancels a", "d cancels b").forEach(requests::submitLine);
+      try {
+        waitUntil(() -> countMessages("F") == 1);
+      } finally {
+        gridReturn.complete(null);
+      }
+    }
+    assertEquals(List.of("b APPLIED", "c APPLIED", "d APPLIED"), replies);
+  }
+
+  @Test
+  void storesNoSequenceNumberOfUncomparedDropCopy() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    int copyNumber = session.getNextNumber();
+    long startNs = System.nanoTime();
+    session.sendMessage("8", model.createReport(order, "F", "32=40|31=1|797=Y"));
+    waitUntil(() -> readStoredNumber() > copyNumber);
+    assertTrue(System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(2), "the grace period");
   }
 
   @Test

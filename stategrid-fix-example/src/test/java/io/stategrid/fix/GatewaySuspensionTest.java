@@ -140,6 +140,15 @@ class GatewaySuspensionTest extends VenueModelFixture {
   }
 
   @Test
+  void silenceOfVenueSuspendsBooks() throws Exception {
+    startGateway("HeartBtInt=2");
+    synchronized (session) { // The venue's thread needs this lock for each answer.
+      waitUntil(() -> getLimit().unreconciledOrderCount() > 0);
+    }
+    assertTrading(0, 0);
+  }
+
+  @Test
   void logoutAtEndTimeSuspendsNothing() throws Exception {
     session.numberFormat = "%08d";
     LocalTime now = LocalTime.now(ZoneOffset.UTC).withNano(0);

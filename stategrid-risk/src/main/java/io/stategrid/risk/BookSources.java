@@ -12,7 +12,9 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.function.Predicate;
 
 /** Registers, suspends and resumes the sources of a book. */
@@ -67,12 +69,25 @@ final class BookSources {
       for (String storedName : getSuspension(context).get().listSessions()) {
         registerSource(context, storedName);
       }
+      listUpgradedSessions(context).forEach(storedName -> registerSource(context, storedName));
       registerSource(context, name);
       saveSources(context);
     } else if (refreshSource(context, source)) {
       saveSources(context);
     }
     return source;
+  }
+
+  /** Makes an upgraded book wait for each gateway that it has had, as its first source does. */
+  static void registerUpgradedSessions(ProcessorContext context) {
+    listUpgradedSessions(context).stream().findFirst().ifPresent(name -> getSource(context, name));
+  }
+
+  /** The result is empty once the book has had a source, so a retired one does not return. */
+  private static SortedSet<String> listUpgradedSessions(ProcessorContext context) {
+    return !context.getRow(Lease.TABLE, Lease.KEY).exists() && BookUpgrade.isUpgraded(context)
+        ? StoredSessions.listBookSessions(context)
+        : Collections.emptySortedSet();
   }
 
   static void checkName(String name) {

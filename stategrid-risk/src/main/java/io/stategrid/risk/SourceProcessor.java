@@ -166,6 +166,9 @@ final class SourceProcessor {
       OrderRows.saveState(context, step.orderId(), OrderRows.getState(context, step.orderId()));
       return createState(context, noSource, RiskStatus.APPLIED, false, "");
     }
+    if (!BookUpgrade.isValuingOrders(context, BookRows.getLimitRow(context))) {
+      BookSources.registerUpgradedSessions(context);
+    }
     List<String> orderIds = List.of();
     if (!BookUpgrade.deleteStoredTotals(context)
         || !(orderIds = StatementOrders.listUnsettledOrders(context, "")).isEmpty()) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test stores rows as one of the releases f4c13b4, 1d28820 and f50aa4d8 did. */
 class BookUpgradeTest extends BookFixture {
@@ -118,6 +119,37 @@ class BookUpgradeTest extends BookFixture {
       gateway.applyStatement(BOOK, gateway.beginStatement(BOOK), createStatement());
     }
     assertHeadroom(900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForGatewayThatHasOnlyAStoredTrade(boolean isConfirmedFirst) {
+    String longerName = SOURCE + "/DESK";
+    storeTrade("DESK/" + TRADE_DATE + "/1", 100, false);
+    if (isConfirmedFirst) {
+      confirmBook(true);
+      assertEquals(UNRECONCILED, reserveAmount(1));
+    }
+    applyStatement();
+    assertEquals(UNRECONCILED, reserveAmount(1));
+
+    Reconciler other = createReconciler(longerName);
+    other.applyStatement(BOOK, other.beginStatement(BOOK), createStatement());
+    assertHeadroom(900);
+  }
+
+  @Test
+  void keepsFirstReleasesOrderOfLongerSessionThatHasTraded() {
+    storeTrade("DESK/" + TRADE_DATE + "/1", 100, false);
+    storeOrderWithoutState(SOURCE + "/DESK/a", 300, 1);
+    assertEquals(List.of(), applyStatement().releasedOrderIds());
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.1 stored nothing that tells a sub-id from a ClOrdID with a slash.")
+  void keepsFirstReleasesOrderOfLongerSessionThatHasNotTraded() {
+    storeOrderWithoutState(SOURCE + "/DESK/a", 300, 1);
+    assertEquals(List.of(), applyStatement().releasedOrderIds());
   }
 
   @Test

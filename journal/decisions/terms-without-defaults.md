@@ -27,4 +27,11 @@ Requiring a label such as "cash" was rejected: funds write "Other assets less li
 the sum of adjacent rows of its book within three last digits. A row that says "cash" must be the exact sum of at least two, because round amounts coincide. A row with a quantity must match that sum too,
 since a fund's name may contain "Total".
 
+## Files as people save them
+
+Three samples were rewritten in 177 ways. None was misread, and two ordinary forms were refused: a total whose label is not in the first column, and the title `FX_RATE`. The first now loads.
+The second loads only in an export, because other systems use that title for a rate in either direction.
+
+## What remains
+
 A subtotal over several currencies whose label has no such word still passes, as does one of rows that are not adjacent.

@@ -222,7 +222,9 @@ final class RowCurrencies {
         }
         continue;
       }
-      if (!isRateMapped && !title.text().matches("fx_rate|(?i).*to.?base")) {
+      if (!isRateMapped
+          && !layout.hasColumn(Column.FILE_QUANTITY)
+          && !title.text().matches("fx_rate|(?i).*to.?base")) {
         throw fields.createError(
             record,
             title,

@@ -96,6 +96,10 @@ final class TotalsCheck {
     if (!fields.lacksFigure(record, Column.MARK_PRICE) || !layout.hasColumn(Column.QUANTITY)) {
       return false;
     }
+    String instrument = layout.getField(record, Column.INSTRUMENT);
+    if (isAnyLabel(instrument) && !instrument.equals("SUM") && !instrument.equals("TOTAL")) {
+      return true;
+    }
     return record.getFields().stream()
         .filter(text -> !FieldReader.lacksFigure(text.strip()))
         .findFirst()

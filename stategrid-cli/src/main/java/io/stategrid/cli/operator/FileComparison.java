@@ -74,6 +74,7 @@ final class FileComparison {
   private final Set<Long> booksWithExpiredRates = new TreeSet<>();
   private final List<Long> controlledBooks = new ArrayList<>();
   private final Set<Long> booksWithNewQuantities = new HashSet<>();
+  private final Set<Long> absentBooks = new HashSet<>();
   private long openOrderCount;
   private long missingPositionCount;
   private long differenceCount;
@@ -222,6 +223,14 @@ final class FileComparison {
     return booksWithNewQuantities.contains(book);
   }
 
+  /** Returns whether the book is an export's, and the cluster already has all its quantities. */
+  boolean isOwnExport(Book book) {
+    return book.getExportedMarkTimeMs() != 0
+        && !options.isResumed()
+        && !absentBooks.contains(book.getId())
+        && !hasNewQuantity(book.getId());
+  }
+
   void printResult(PrintWriter output) {
     if (differenceCount > 0) {
       output.printf("%d values in the cluster differ from the file:%n", differenceCount);
@@ -333,6 +342,9 @@ final class FileComparison {
           "limit",
           formatAmount(limit),
           formatAmount(storedLimit.limit()));
+    }
+    if (stored.exposure == null) {
+      absentBooks.add(book.getId());
     }
     BookState state = book.getState();
     if (state != null) {

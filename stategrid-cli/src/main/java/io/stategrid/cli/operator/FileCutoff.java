@@ -163,7 +163,12 @@ final class FileCutoff {
               .keySet());
     }
     Set<Long> wholeBooks =
-        isPartial ? Set.of() : positionBooks.stream().map(Book::getId).collect(Collectors.toSet());
+        isPartial
+            ? Set.of()
+            : positionBooks.stream()
+                .filter(book -> !comparison.isOwnExport(book))
+                .map(Book::getId)
+                .collect(Collectors.toSet());
     List<Book> candidates =
         file.books().stream()
             .filter(book ->

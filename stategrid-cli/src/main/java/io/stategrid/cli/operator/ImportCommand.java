@@ -388,9 +388,12 @@ public final class ImportCommand extends ClusterCommand {
     ImportRun run = plan.run();
     long cutoffMs = plan.cutoffMs();
     AssumedCutoff assumedCutoff = cutoff.assumeCutoff(plan.claim().startTimeMs());
+    // A cluster's own export lacks the executions that the cluster lacks, so it shows no cutoff.
+    List<Book> statedBooks =
+        plan.positionBooks().stream().filter(book -> !plan.comparison().isOwnExport(book)).toList();
     List<Book> newBooks =
         cutoffMs == 0 && !isPartial
-            ? initializeBooks(grid, run, plan.positionBooks(), assumedCutoff, output)
+            ? initializeBooks(grid, run, statedBooks, assumedCutoff, output)
             : List.of();
     boolean isLoaded =
         new PositionLoader(grid, plan.file(), plan.comparison(), run, output)

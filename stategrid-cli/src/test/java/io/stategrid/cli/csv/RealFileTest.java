@@ -59,6 +59,8 @@ class RealFileTest {
           @,Ccy;1,A,1,2,USDT|--base-currency=USDT|1 A 1 2.0000 2.0000
           @,currency,fx_rate,multiplier,price_decimal_places,base_currency,file_quantity;1,A,100,70,GBX,0.0125,1,8,USD,100||1 A 100 70.0000 87.5000
           @;1,7,1.500E+03,9.92500E+01||1 7 1500 99.2500 148875.0000
+          MV,Qty,Symbol;10,1,A;20,2,B;30,3,Total|--book=F;--column=instrument=3;--derive-prices|F A 1 10.0000 10.0000;F B 2 10.0000 20.0000
+          @,CURRENCY,FX_RATE,BASE_CURRENCY,FILE_QUANTITY;1,A,1,10,EUR,1.1,USD,1||1 A 1 10.0000 11.0000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000

@@ -79,6 +79,16 @@ final class PositionCutoffTest {
   }
 
   @Test
+  void ownExportGivesBookNoCutoff() throws IOException {
+    cluster.runCommand("import", writeFile("1,8,1,10,10000"), "--partial").assertMatches(0);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export).assertMatches(0);
+    bookTrade(7, 900, 30);
+    assertQuantities("7: quantity=900 ");
+  }
+
+  @Test
   void interruptedPlainImportSuspendsNewBookUntilNewerFileGivesItsCutoff() throws IOException {
     Path firstFile = writeFile("1,7,900,10,10000");
     Files.setLastModifiedTime(firstFile, FileTime.from(getTime(60)));

@@ -52,10 +52,12 @@ final class BookRows {
     }
   }
 
-  /** Halts the book, unless it has no limit. The caller writes the sequence. */
+  /** Halts the book, or else its first limit will. The caller writes the sequence. */
   static void haltBook(ProcessorContext context) {
     if (getLimitRow(context).exists()) {
       HaltProcessor.setBookHalted(context, true);
+    } else {
+      BookValuation.getHaltRow(context).setBoolean(BookValuation.OUTDATED, true);
     }
   }
 

@@ -32,6 +32,9 @@ import io.stategrid.Table;
  * @param lastFileTimeMs the time of the last complete statement from a file, or 0
  * @param clockLeadMs the most by which a live report's time has been ahead of the wall time
  * @param resumed whether the source has resumed since {@code suspendTimeMs}
+ * @param hasActiveWriter whether the writer has renewed or begun a statement since it last
+ *     suspended the source, as it does at its close
+ * @param followsLoss whether no statement has begun since an accepted loss
  */
 record BookSource(
     boolean suspended,
@@ -56,7 +59,9 @@ record BookSource(
     long formerCursorMs,
     long lastFileTimeMs,
     long clockLeadMs,
-    boolean resumed) {
+    boolean resumed,
+    boolean hasActiveWriter,
+    boolean followsLoss) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -85,4 +90,7 @@ record BookSource(
   static final LongField<BookSource> LAST_FILE_TIME_MS = SCHEMA.getLongField("lastFileTimeMs");
   static final LongField<BookSource> CLOCK_LEAD_MS = SCHEMA.getLongField("clockLeadMs");
   static final BooleanField<BookSource> RESUMED = SCHEMA.getBooleanField("resumed");
+  static final BooleanField<BookSource> HAS_ACTIVE_WRITER =
+      SCHEMA.getBooleanField("hasActiveWriter");
+  static final BooleanField<BookSource> FOLLOWS_LOSS = SCHEMA.getBooleanField("followsLoss");
 }

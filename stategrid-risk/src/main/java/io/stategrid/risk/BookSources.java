@@ -228,6 +228,7 @@ final class BookSources {
     long statementId = source.getLong(STATEMENT_ID);
     if (source.getLong(LOSS_EPOCH) != context.getLossEpoch()) {
       source.setLong(LOSS_EPOCH, context.getLossEpoch());
+      source.setBoolean(BookSource.FOLLOWS_LOSS, true);
       markSuspended(context, source, context.getWallTimeMs());
     }
     long overdueMs = context.getPartitionTimeMs() - source.getLong(LEASE_EXPIRY_MS);

@@ -53,6 +53,10 @@ final class BookUpgrade {
     limit.setEnum(STAGE, Stage.REBUILDING);
     resetAmounts(context, limit);
     BookSources.suspendAllSources(context, 0);
+    if (BookValuation.getHaltRow(context).exists()) {
+      BookValuation.getHaltRow(context).delete();
+      limit.setBoolean(BookLimit.HALTED, true);
+    }
     SortedSet<String> orderIds = listUnvaluedOrders(context);
     List<String> names = orderIds.isEmpty() ? List.of() : BookSources.listNames(context);
     orderIds.stream()

@@ -18,9 +18,15 @@ record BookValuation(int oldestMarkSeconds, boolean outdated) {
   static final BooleanField<BookValuation> OUTDATED = TABLE.getSchema().getBooleanField("outdated");
 
   static final long KEY = 0;
+  private static final long HALT_KEY = 1;
 
   static Row<BookValuation> getRow(ProcessorContext context) {
     return context.getRow(TABLE, KEY);
+  }
+
+  /** The row exists while a book without a limit awaits its halt. */
+  static Row<BookValuation> getHaltRow(ProcessorContext context) {
+    return context.getRow(TABLE, HALT_KEY);
   }
 
   static void recordActivity(ProcessorContext context, boolean hasOrder) {

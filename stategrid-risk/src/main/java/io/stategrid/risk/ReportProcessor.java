@@ -137,6 +137,15 @@ final class ReportProcessor {
     return report.type() == ReportType.REJECTION ? RiskStatus.ORDER_WORKING : status;
   }
 
+  private static boolean isLegOfUnknownOrder(ProcessorContext context, OrderReport entry) {
+    return entry.leg()
+        && entry.type() == ReportType.TRADE
+        && entry.venueOrderId() != 0
+        && SpreadLegs.isRecent(context, entry)
+        && (entry.orderId().isEmpty()
+            || OrderRows.getState(context, entry.orderId()).getInt(OrderState.SIDE) == 0);
+  }
+
   /** A stale statement still applies, so that the next one has less to do. */
   private static RiskStatus applyEntry(
       ProcessorContext context, Row<BookSource> source, OrderReport entry, Booking booking) {
@@ -154,7 +163,16 @@ final class ReportProcessor {
       // The statement that has resumed the source lacked this execution.
       BookSources.suspendSource(context, source, 0);
     }
-    if (!entry.orderId().isEmpty()) {
+    if (isLegOfUnknownOrder(context, entry)) {
+      // A row without a quantity counts the legs, since the statement may fall between them.
+      String orderId =
+          OrderIds.selectId(entry.source(), null, "legs#" + entry.venueOrderId(), _ -> false);
+      Row<OrderState> order = OrderRows.getState(context, orderId);
+      OrderRows.initializeState(context, order, entry.instrument(), entry.buy(), 0);
+      SpreadLegs.addReport(
+          context, order, entry.toBuilder().setOrder(orderId).build(), booking.quantity());
+      OrderRows.saveState(context, orderId, order);
+    } else if (!entry.orderId().isEmpty()) {
       Row<OrderState> order = OrderRows.getState(context, entry.orderId());
       if (entry.isExecution()) {
         StatementOrders.addExecution(context, source, order, entry, booking.quantity());

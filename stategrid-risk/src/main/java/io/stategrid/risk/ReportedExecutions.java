@@ -240,7 +240,7 @@ final class ReportedExecutions {
     Row<Trade> correction = isBust ? trade : getRow(context, report, report.executionId());
     boolean isKnown = isBust ? trade.getBoolean(BUSTED) : correction.getLong(TIME_MS) != 0;
     if (!isBust && !isKnown) {
-      StoredExecutions.migrateCorrection(context, source, report, correction, trade);
+      StoredExecutions.migrateCorrection(context, report, correction, trade);
     }
     if (!trade.getBoolean(BOOKED) && !trade.getBoolean(BUSTED)) {
       // A statement that omits the trade shows that it is older, and so is in the position.
@@ -253,8 +253,22 @@ final class ReportedExecutions {
       trade.setLong(INSTRUMENT, report.instrument());
       trade.setLong(QUANTITY, report.getSignedQuantity());
     }
-    if (isBust && isKnown && StoredExecutions.mayHideCorrection(source, report, trade)) {
+    if (((isBust || !isKnown) && StoredExecutions.mayHideCorrection(source, report, trade))
+        || (isBust
+            && !isKnown
+            && stored.mayBeBooked(
+                context, source, report, getRow(context, report, report.referenceId())))) {
       return UNKNOWN_TRADE;
+    }
+    if (!isKnown
+        && !report.isSummary()
+        && StoredExecutions.mayBeImported(context, source, report, trade)) {
+      return UNKNOWN_TRADE;
+    }
+    if (!report.isSummary() && StoredExecutions.isUnlogged(context, source, report)) {
+      // An import whose cutoff falls between the trade and this amendment must halt the book.
+      ExecutionLog.appendEntry(
+          context, report.instrument(), 0, report.timeMs(), trade.getLong(TIME_MS));
     }
     if (!isBust) {
       if (report.executionId().equals(tradeId)

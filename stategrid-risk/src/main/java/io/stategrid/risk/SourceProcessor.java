@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import static io.stategrid.risk.BookSource.CURSOR_MS;
+import static io.stategrid.risk.BookSource.HAS_ACTIVE_WRITER;
 import static io.stategrid.risk.BookSource.SUSPENDED;
 import static io.stategrid.risk.BookSource.WRITER_ID;
 
@@ -30,6 +31,9 @@ final class SourceProcessor {
     Row<BookSource> source = BookSources.getSource(context, step.source());
     switch (step.kind()) {
       case RENEW -> {
+        if (source.getLong(WRITER_ID) == step.writerId() && !source.getBoolean(HAS_ACTIVE_WRITER)) {
+          source.setBoolean(HAS_ACTIVE_WRITER, true);
+        }
         if (!source.getBoolean(SUSPENDED) && source.getLong(WRITER_ID) == step.writerId()) {
           if (SpreadLegs.hasTimedOut(context, step.source())) {
             BookSources.suspendSource(context, source, context.getWallTimeMs());
@@ -39,6 +43,7 @@ final class SourceProcessor {
         }
       }
       case SUSPEND -> {
+        source.setBoolean(HAS_ACTIVE_WRITER, false);
         source.setLong(WRITER_ID, step.writerId());
         BookSources.suspendSource(context, source, context.getWallTimeMs());
       }
@@ -76,6 +81,7 @@ final class SourceProcessor {
             Math.max(source.getLong(CURSOR_MS), source.getLong(BookSource.LAST_FILE_TIME_MS)));
     if (step.writerId() != 0) {
       source.setLong(WRITER_ID, step.writerId());
+      source.setBoolean(HAS_ACTIVE_WRITER, true);
     } else if (step.timeMs() < requiredTimeMs) {
       String detail =
           "the statement's time=%s precedes the source's last suspension or statement at %s"
@@ -83,12 +89,31 @@ final class SourceProcessor {
       return createState(context, source, RiskStatus.STALE_STATEMENT, false, detail);
     }
     BookSources.suspendSource(context, source, 0);
+    if (source.getBoolean(BookSource.FOLLOWS_LOSS)) {
+      rewindCursor(context, source);
+    }
     source.setBoolean(BookSource.BEGUN, true);
     source.setLong(BookSource.FILE_TIME_MS, step.timeMs());
     source.setLong(BookSource.DUE_COUNT, source.getLong(BookSource.UNLISTED_COUNT));
     source.setLong(BookSource.BEGUN_STATEMENT_ID, source.getLong(BookSource.STATEMENT_ID));
     source.setLong(BookSource.EARLIEST_LIVE_TIME_MS, 0);
     return createState(context, source, RiskStatus.APPLIED, false, "");
+  }
+
+  /**
+   * A lost trade may have been reported late, with a time before the stored cursor. The cursor
+   * stays well within the retention, because an older trade could not be told from a booked one.
+   */
+  private void rewindCursor(ProcessorContext context, Row<BookSource> source) {
+    long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
+    long earliestMs =
+        Math.max(
+            cutoffMs != 0 || !source.getBoolean(BookSource.UPGRADED)
+                ? cutoffMs
+                : source.getLong(BookSource.CREATE_TIME_MS) + 1,
+            context.getWallTimeMs() - executionRetentionMs / 8 * 7);
+    source.setLong(CURSOR_MS, Math.min(source.getLong(CURSOR_MS), earliestMs));
+    source.setBoolean(BookSource.FOLLOWS_LOSS, false);
   }
 
   /** A statement that only a suspension has followed still passes, so that the next does less. */
@@ -133,7 +158,9 @@ final class SourceProcessor {
       return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
     advanceCursor(source, step.timeMs());
-    BookSources.resumeSource(context, source, step.writerId() != 0);
+    // A writer that has not closed may be cut off from the grid while its venue trades.
+    BookSources.resumeSource(
+        context, source, step.writerId() != 0 || source.getBoolean(HAS_ACTIVE_WRITER));
     // The orders of a gateway that has not started yet keep the book unreconciled.
     return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
   }

@@ -3,6 +3,7 @@ package io.stategrid.risk;
 import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 
 import io.stategrid.IntField;
+import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
@@ -25,6 +26,8 @@ final class SpreadLegs {
    * @param legCount the greatest number of legs that a report of the order has declared
    * @param incomplete whether a leg was missing at this row's last write
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
+   * @param bookingTimeMs the wall time at which a recent trade was last booked, or 0
+   * @param deferralTimeMs the wall time at which a statement first found a leg missing, or 0
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Spread(
@@ -33,7 +36,9 @@ final class SpreadLegs {
       long orderQuantity,
       int legCount,
       boolean incomplete,
-      byte[] legs) {}
+      byte[] legs,
+      long bookingTimeMs,
+      long deferralTimeMs) {}
 
   private record LegKey(long instrument, boolean isBuy) {}
 
@@ -43,6 +48,11 @@ final class SpreadLegs {
       Table.ofReplicasOnly("risk.spread_legs", Spread.class, OrderState.CLOSED_RETENTION);
 
   private static final IntField<Spread> LEG_COUNT = TABLE.getSchema().getIntField("legCount");
+
+  private static final LongField<Spread> BOOKING_TIME_MS =
+      TABLE.getSchema().getLongField("bookingTimeMs");
+  private static final LongField<Spread> DEFERRAL_TIME_MS =
+      TABLE.getSchema().getLongField("deferralTimeMs");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
   private static final long LEG_TIMEOUT_MS = 5000;
@@ -69,6 +79,9 @@ final class SpreadLegs {
     }
     if (report.statementId() == 0) {
       order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
+    }
+    if (isRecent(context, report)) {
+      row.setLong(BOOKING_TIME_MS, context.getWallTimeMs());
     }
     int missingCount = storeTrade(row, row.get(), report);
     long quantity =
@@ -98,6 +111,34 @@ final class SpreadLegs {
                       && BookSources.findOwner(names, order.getStringKey()).equals(source));
     }
     return hasTimedOut[0];
+  }
+
+  /** Returns whether the venue may still be about to report a further leg of this execution. */
+  static boolean isRecent(ProcessorContext context, OrderReport execution) {
+    return execution.statementId() == 0
+        || execution.timeMs()
+            > context.getWallTimeMs() - TradeTimes.CLOCK_TOLERANCE_MS - LEG_TIMEOUT_MS;
+  }
+
+  /**
+   * Follows a statement, which may fall between the legs of a trade. For {@link #LEG_TIMEOUT_MS}
+   * the book then stays unreconciled.
+   */
+  static void settleSummaries(ProcessorContext context, String orderId, Row<OrderState> order) {
+    Row<Spread> row = context.getRow(TABLE, orderId);
+    long deferralTimeMs = row.getLong(DEFERRAL_TIME_MS);
+    long waitStartMs = deferralTimeMs != 0 ? deferralTimeMs : row.getLong(BOOKING_TIME_MS);
+    if (order.getInt(MISSING_LEG_COUNT) > 0
+        && context.getWallTimeMs() - waitStartMs <= LEG_TIMEOUT_MS) {
+      row.setLong(DEFERRAL_TIME_MS, waitStartMs);
+      order.setBoolean(OrderState.LEGS_OVERDUE, true);
+      order.setLong(
+          OrderState.UPDATE_TIME_MS,
+          Math.max(order.getLong(OrderState.UPDATE_TIME_MS), waitStartMs));
+      LegReservations.clearAmendments(context, orderId);
+    } else {
+      releaseSummaries(context, orderId, order);
+    }
   }
 
   /** Stops waiting for the legs of earlier summaries. */
@@ -140,7 +181,14 @@ final class SpreadLegs {
     }
     row.set(
         new Spread(
-            summaryCount, quantity, orderQuantity, legCount, missingCount > 0, encodeLegs(legs)));
+            summaryCount,
+            quantity,
+            orderQuantity,
+            legCount,
+            missingCount > 0,
+            encodeLegs(legs),
+            spread.bookingTimeMs(),
+            missingCount > 0 ? spread.deferralTimeMs() : 0));
     return missingCount;
   }
 

@@ -49,7 +49,7 @@ final class StatementOrders {
         return;
       }
       markListed(order, entry);
-      if (entry.type() != ReportType.DELAYED_STATUS && followsGrants(source)) {
+      if (endsReplacement(source, order, entry) && followsGrants(source)) {
         settleReplacement(context, source, order, entry);
       }
       return;
@@ -64,12 +64,13 @@ final class StatementOrders {
     boolean hasNewAmendment = isSameOrder && entry.timeMs() > order.getLong(AMENDMENT_TIME_MS);
     markListed(order, entry);
     order.setBoolean(OrderState.PROVISIONAL, false);
+    boolean endsReplacement = endsReplacement(source, order, entry);
     ReportedOrders.applyTerms(order, entry);
-    if (entry.type() != ReportType.DELAYED_STATUS) {
+    if (endsReplacement) {
       OrderReplacements.applyReport(order, entry);
       OrderReplacements.clearReplacement(order);
     }
-    SpreadLegs.releaseSummaries(context, entry.orderId(), order);
+    SpreadLegs.settleSummaries(context, entry.orderId(), order);
     SpreadLegs.addReport(context, order, entry, 0);
     if (hasNewAmendment && !isFile && order.getLong(CUMULATIVE) > order.getLong(BOOKED)) {
       // The entry may precede it, and lack the quantity that it has returned.
@@ -118,11 +119,15 @@ final class StatementOrders {
       if (!isCurrent(source, order)) {
         isReleased = order.getLong(LEAVES) > 0;
         ReportedOrders.markCurrent(source, order, step.statementId());
-        OrderRows.endOrder(order);
+        boolean keepsReplacement = mayAwaitReplacement(source, order);
+        order.setLong(LEAVES, 0);
+        if (!keepsReplacement) {
+          OrderReplacements.clearReplacement(order);
+        }
         if (hasAcceptableDifference(order)) {
           order.setLong(CUMULATIVE, Math.max(0, order.getLong(BOOKED)));
         }
-        SpreadLegs.releaseSummaries(context, orderId, order);
+        SpreadLegs.settleSummaries(context, orderId, order);
       }
       acceptDifference(order);
       LegReservations.clearAmendments(context, orderId);
@@ -217,6 +222,26 @@ final class StatementOrders {
     }
   }
 
+  /** A file cannot show a replacement as pending, so it ends only one that its entry covers. */
+  private static boolean endsReplacement(
+      Row<BookSource> source, Row<OrderState> order, OrderReport entry) {
+    long price = Math.max(order.getLong(OrderState.PRICE), Math.absExact(entry.orderPrice()));
+    return entry.type() != ReportType.DELAYED_STATUS
+        && (source.getLong(BookSource.FILE_TIME_MS) == 0
+            || (OrderReplacements.getHeldPrice(order) <= price
+                && order.getLong(OrderState.REPLACEMENT_QUANTITY) - entry.cumulativeQuantity()
+                    <= entry.leavesQuantity()));
+  }
+
+  /** A file also omits an order that was filled just before, and whose replacement is pending. */
+  private static boolean mayAwaitReplacement(Row<BookSource> source, Row<OrderState> order) {
+    long fileTimeMs = source.getLong(BookSource.FILE_TIME_MS);
+    return fileTimeMs != 0
+        && (!order.getBoolean(COUNTED)
+            || order.getLong(BOOKED) - order.getLong(CUMULATIVE) >= order.getLong(LEAVES))
+        && order.getLong(OrderState.UPDATE_TIME_MS) > fileTimeMs - TradeTimes.CLOCK_TOLERANCE_MS;
+  }
+
   private static boolean exceedsOrder(OrderReport entry, Row<OrderState> order) {
     long difference = entry.cumulativeQuantity() - order.getLong(CUMULATIVE);
     return difference > 0 || difference + entry.leavesQuantity() > order.getLong(LEAVES);
@@ -300,7 +325,8 @@ final class StatementOrders {
   private static boolean hasOmittedReplacement(Row<BookSource> source, Row<OrderState> order) {
     return order.getLong(OrderState.REPLACEMENT_TOKEN) != 0
         && followsGrants(source)
-        && isOmitted(source, order);
+        && isOmitted(source, order)
+        && !mayAwaitReplacement(source, order);
   }
 
   /**

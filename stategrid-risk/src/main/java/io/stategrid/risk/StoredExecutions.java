@@ -68,7 +68,7 @@ final class StoredExecutions {
       OrderReport report,
       String executionId,
       Row<Trade> trade) {
-    if (isReplaced(source)) {
+    if (isReplaced(context, report)) {
       discardStoredRow(trade);
       return;
     }
@@ -97,12 +97,8 @@ final class StoredExecutions {
 
   /** f4c13b4 stored a correction as a bust, and as a trade with the correction's id. */
   static void migrateCorrection(
-      ProcessorContext context,
-      Row<BookSource> source,
-      OrderReport report,
-      Row<Trade> correction,
-      Row<Trade> trade) {
-    if (!isReplaced(source)
+      ProcessorContext context, OrderReport report, Row<Trade> correction, Row<Trade> trade) {
+    if (!isReplaced(context, report)
         && correction.getBoolean(BOOKED)
         && (!trade.exists() || trade.getBoolean(BUSTED))) {
       copyTrade(correction, trade);
@@ -115,12 +111,37 @@ final class StoredExecutions {
   }
 
   /**
-   * Returns whether a new bust may name a trade that f4c13b4 has stored as busted and corrected.
+   * Returns whether a new amendment may name a trade that f4c13b4 has stored as busted and
+   * corrected.
    */
-  static boolean mayHideCorrection(Row<BookSource> source, OrderReport bust, Row<Trade> trade) {
-    return trade.getLong(AMENDMENT_TIME_MS) == 0
-        && trade.getLong(TIME_MS) == 0
-        && !precedesSource(source, bust);
+  static boolean mayHideCorrection(
+      Row<BookSource> source, OrderReport amendment, Row<Trade> trade) {
+    return trade.getBoolean(BUSTED)
+        && trade.getLong(AMENDMENT_TIME_MS) == 0
+        && (trade.getLong(TIME_MS) == 0 || amendment.type() == ReportType.CORRECTION)
+        && !precedesSource(source, amendment);
+  }
+
+  /**
+   * Returns whether f50aa4d8 may have booked the bust, which it stored on no row of a trade that
+   * f4c13b4 had booked.
+   *
+   * @param reference the row that the bust names
+   */
+  boolean mayBeBooked(
+      ProcessorContext context, Row<BookSource> source, OrderReport bust, Row<Trade> reference) {
+    return reference.getBoolean(BOOKED)
+        && reference.getLength(TradeProcessors.TRADE_ID) > 0
+        && isUnlogged(context, source, bust)
+        && context.hasRows(reportTable);
+  }
+
+  /** Returns whether the position may include an amendment that the {@link ExecutionLog} lacks. */
+  static boolean isUnlogged(
+      ProcessorContext context, Row<BookSource> source, OrderReport amendment) {
+    return source.getBoolean(BookSource.UPGRADED)
+        && precedesSource(source, amendment)
+        && !isReplaced(context, amendment);
   }
 
   /**
@@ -132,17 +153,38 @@ final class StoredExecutions {
   static boolean mayBeImported(
       ProcessorContext context, Row<BookSource> source, OrderReport report) {
     Row<Position> position = context.getRow(Position.TABLE, report.instrument());
-    long markWriteSeconds = Integer.toUnsignedLong(position.getInt(Position.MARK_WRITE_SECONDS));
-    boolean followsLastImport =
-        markWriteSeconds != 0
-            && position.getLong(Position.QUANTITY) != 0
-            && report.timeMs() / 1000 > markWriteSeconds;
+    if (isReplaced(context, report)) {
+      return false;
+    }
+    if (position.getLong(Position.QUANTITY) != 0
+        && position.getInt(Position.FILL_CHECKSUM) == 0
+        && !source.getBoolean(BookSource.UPGRADED)) {
+      // Only an earlier release has loaded a quantity without a cutoff.
+      source.setBoolean(BookSource.UPGRADED, true);
+    }
     return source.getBoolean(BookSource.UPGRADED)
-        && source.getLong(BookSource.CUTOFF_MS) == 0
-        && (report.resent() || report.isAmendment() || !followsLastImport)
+        && (report.resent() || report.isAmendment() || !followsLastImport(context, report))
         && precedesSource(source, report)
-        && (BookRows.mayHaveTrades(context)
-            || BookRows.getExposureRow(context).getLong(BookExposure.EXPOSURE) != 0);
+        && BookRows.getExposureRow(context).exists();
+  }
+
+  /** Does the same for an amendment that would change a trade which an earlier release booked. */
+  static boolean mayBeImported(
+      ProcessorContext context, Row<BookSource> source, OrderReport amendment, Row<Trade> trade) {
+    long quantity = amendment.type() == ReportType.BUST ? 0 : amendment.getSignedQuantity();
+    return isUnlogged(context, source, amendment)
+        && !trade.getBoolean(TradeProcessors.AWAITS_REPORT)
+        && !trade.getBoolean(BUSTED)
+        && trade.getLong(QUANTITY) != quantity
+        && !followsLastImport(context, amendment);
+  }
+
+  private static boolean followsLastImport(ProcessorContext context, OrderReport report) {
+    Row<Position> position = context.getRow(Position.TABLE, report.instrument());
+    long markWriteSeconds = Integer.toUnsignedLong(position.getInt(Position.MARK_WRITE_SECONDS));
+    return markWriteSeconds != 0
+        && position.getLong(Position.QUANTITY) != 0
+        && report.timeMs() / 1000 > markWriteSeconds;
   }
 
   /** Keeps {@link #mayBeImported} true after a trade that precedes the first statement. */
@@ -155,9 +197,9 @@ final class StoredExecutions {
     }
   }
 
-  /** An import before the first statement has replaced whatever an earlier release booked. */
-  private static boolean isReplaced(Row<BookSource> source) {
-    return source.getLong(BookSource.CUTOFF_MS) != 0 && source.getLong(BookSource.CURSOR_MS) == 0;
+  /** An import has replaced whatever an earlier release booked, unless a report has logged it. */
+  private static boolean isReplaced(ProcessorContext context, OrderReport report) {
+    return ImportCutoff.getCutoff(context, report.instrument()).timeMs() != 0;
   }
 
   private static boolean precedesSource(Row<BookSource> source, OrderReport report) {

@@ -71,6 +71,7 @@ class ArrivalOrderTest {
           WHOLE_SECONDS,                own a 50; fill a 50; foreign a 50; fill a 20
           TWO_SECONDS_AHEAD,            own a 100; fill a 10; foreign b 90; fill b 90
           MILLISECONDS_WITH_OVERLAP,    own a 20; request a 100; fill a 10; replace a 100; fill a 10
+          MILLISECONDS_WITHOUT_OVERLAP, own a 20; request a 100; fill a 20; replace a 100
           MILLISECONDS_WITH_OVERLAP,    unacknowledged a 50; fill a 50; acknowledge a; foreign b 10
           MILLISECONDS_WITH_OVERLAP,    spread a 20; fill a 10; amend 0 0
           """)

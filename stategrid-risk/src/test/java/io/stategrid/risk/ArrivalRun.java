@@ -49,6 +49,7 @@ final class ArrivalRun extends BookFixture {
   private int deliveredCount;
   private int importCount;
   private boolean isApplyingStatement;
+  private boolean hasRequest;
 
   /**
    * @param chooser returns a number from 0 to below its argument
@@ -84,8 +85,8 @@ final class ArrivalRun extends BookFixture {
     trace.add("lost reports up to " + venue.reports.size());
     deliveredCount = venue.reports.size();
     gateway.suspendBook(BOOK);
-    boolean hasPending = venue.orders.stream().anyMatch(order -> order.pendingQuantity > 0);
-    if (!hasPending && chooser.applyAsInt(2) == 1) {
+    boolean isFile = chooser.applyAsInt(2) == 1;
+    if (isFile) {
       applyFile();
     } else {
       applyInterleavedStatement();
@@ -98,10 +99,19 @@ final class ArrivalRun extends BookFixture {
     do {
       deliverReports(venue.reports.size());
     } while (runEvents(eventCount + 1));
-    for (int count = 0; count < 2 && gateway.getState(BOOK).needsStatement(); count++) {
+    if (isFile && hasRequest) {
+      applyCompleteStatement(); // A file cannot show that a replacement is not pending.
+    }
+    for (int count = 0; count < 2 && needsStatement(); count++) {
       applyCompleteStatement();
     }
     checkEquality();
+  }
+
+  /** A spread's legs time out after 5 s. */
+  private boolean needsStatement() {
+    book.advanceTime(Duration.ofSeconds(6));
+    return gateway.renewLeases(List.of(BOOK)).get(BOOK).needsStatement();
   }
 
   private void loseRequest(Order order) {
@@ -137,7 +147,7 @@ final class ArrivalRun extends BookFixture {
     book.advanceTime(Duration.ofMillis(1));
     long asOfMs = book.getWallTimeMs() + (clock == Clock.TWO_SECONDS_AHEAD ? 2000 : 0);
     trace.add("wrote the file");
-    List<OrderReport> orders = venue.listOrders();
+    List<OrderReport> orders = venue.listFileOrders();
     List<OrderReport> executions = venue.listExecutions(0, _ -> true);
     deliverChosenReports();
     recordStep("file " + reconciler.applyPastStatement(BOOK, asOfMs, orders, executions));
@@ -248,6 +258,7 @@ final class ArrivalRun extends BookFixture {
       case "request" -> {
         if (isWorking && order.isAcknowledged && requestReplacement(order, quantity)) {
           order.pendingQuantity = quantity;
+          hasRequest = true;
           grantIndexes.put(order, states.size());
         }
       }

@@ -3,7 +3,9 @@ package io.stategrid.risk;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Processor;
+import io.stategrid.ProcessorContext;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** An empty book with limit 1000, and its updates. */
@@ -26,6 +28,17 @@ abstract class BookFixture {
 
   <A> RiskStatus updateBook(Processor<A, RiskResult> processor, A arguments) {
     return book.update(processor, arguments).status();
+  }
+
+  void runInBook(Consumer<ProcessorContext> action) {
+    book.update(
+        Processor.of(
+            "test.action",
+            1,
+            AmountArguments.class,
+            RiskResult.class,
+            (context, _, _) -> action.accept(context)),
+        new AmountArguments(0));
   }
 
   void importPosition(long quantity, long markPrice) {

@@ -231,6 +231,7 @@ class BookUpgradeTest extends BookFixture {
     storeTrade(TRADE_DATE + "/1", 93, false);
     applyTrade("earlier", "", 93, 1);
     book.update(RiskModel.CORRECT_QUANTITY, new QuantityArguments(INSTRUMENT, 193, 0));
+    book.putRecord(ImportCutoff.TABLE, Long.toString(INSTRUMENT), null); // It stored no cutoff.
     assertEquals(0, getQuantity(INSTRUMENT));
     SourceState begun = reconciler.beginStatement(BOOK);
     applyReport(createTrade("b", "3", 5), 5, 0);
@@ -278,6 +279,81 @@ class BookUpgradeTest extends BookFixture {
     reconcileBook(trade);
     reconcileBook(trade);
     assertHeadroom(870);
+  }
+
+  @Test
+  void booksStoredTradeAgainIfPartialImportHasReplacedIt() {
+    storeTrade(TRADE_DATE + "/1", 30, false);
+    long cutoffMs = book.getWallTimeMs();
+    OrderReport trade = createTrade("a", "1", 30);
+    book.putRecord(
+        ImportCutoff.TABLE, Long.toString(INSTRUMENT), new ImportCutoff(cutoffMs, cutoffMs, 0));
+    reconcileBook(trade);
+    assertHeadroom(870);
+  }
+
+  @Test
+  void importHaltsForBustThatEarlierReleaseBookedAfterCutoff() {
+    storeTrade(TRADE_DATE + "/1", 30, true);
+    OrderReport trade = createTrade("a", "1", 30);
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 30);
+    reconcileBook(trade, bust);
+    runInBook(context -> ExecutionLog.sumLaterExecutions(context, INSTRUMENT, bust.timeMs()));
+    assertEquals(RiskStatus.HALTED, reserveAmount(1));
+  }
+
+  @Test
+  void newCorrectionOfTradeThatIsStoredAsBustedIsNotDropped() {
+    storeTrade(TRADE_DATE + "/1", 80, true);
+    reconcileBook();
+    OrderReport correction = createAmendment(ReportType.CORRECTION, "3", "1", 8);
+    assertEquals(RiskStatus.UNKNOWN_TRADE, applyReport(correction, 8, 0).status());
+    assertEquals(UNRECONCILED, applyStatement(correction).status());
+  }
+
+  @Test
+  void bustAfterImportDoesNotReverseQuantityOfEarlierRelease() {
+    storeTrade(TRADE_DATE + "/1", 800, false);
+    setCutoff(Duration.ZERO);
+    reconcileBook();
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "1", 80);
+    applyReport(bust, 0, 0);
+    reconcileBook(bust);
+    assertEquals(20, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void refusesBustThatSecondReleaseMayHaveBooked() {
+    storeTrade(TRADE_DATE + "/1", 80, true);
+    storeTrade(TRADE_DATE + "/2", 70, false);
+    book.putRecord(
+        REPORTS, "other", new Report(true, true, 70, 0, 0, "", true, true, false, 0, "1", 0));
+    StatementResult result =
+        applyStatement(
+            createTrade("a", "1", 80),
+            createAmendment(ReportType.CORRECTION, "2", "1", 70),
+            createAmendment(ReportType.BUST, "3", "2", 70));
+    assertEquals(UNRECONCILED, result.status());
+    assertEquals(100, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void refusesBustThatEarlierImportMayInclude() {
+    storeTrade(TRADE_DATE + "/1", 80, false);
+    OrderReport trade = createTrade("a", "1", 80);
+    OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 80);
+    book.advanceTime(Duration.ofSeconds(2));
+    applyMark(1, 2); // An import renews the mark.
+    assertEquals(UNRECONCILED, applyStatement(trade, bust).status());
+    assertEquals(100, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  void refusesTradeThatImportOfUntradedBookMayInclude() {
+    storeLimit(0, false, 0);
+    book.putRecord(BookExposure.TABLE, BookExposure.KEY, new BookExposure(0, 0, 0, true));
+    assertEquals(UNRECONCILED, applyStatement(createTrade("a", "1", 40)).status());
+    assertEquals(100, getQuantity(INSTRUMENT));
   }
 
   @SuppressWarnings("unchecked") // The caller knows the table's record.

@@ -175,6 +175,53 @@ class StatementCheckTest extends BookFixture {
         reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), statement).status());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void statementBetweenLegsLeavesBookUnreconciledUntilTimeout(boolean isFirstLegLive) {
+    OrderReport order = createStatus("a", 0, 100).toBuilder().setSummary(2, 0).build();
+    OrderReport leg = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
+    if (isFirstLegLive) {
+      applyReport(order);
+      applyReport(leg);
+    }
+    reconcileBook(leg, order);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    book.advanceTime(Duration.ofSeconds(6));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    reconcileBook(leg, order);
+    assertHeadroom(800);
+  }
+
+  @Test
+  void fileStartsLeaseUnlessWriterHasSuspendedSourceLast() {
+    assertEquals(APPLIED, applyFile());
+    book.advanceTime(Reconciler.LEASE_DURATION);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    reconciler.suspendBook(BOOK);
+    assertEquals(APPLIED, applyFile());
+    book.advanceTime(Reconciler.LEASE_DURATION);
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void statementAfterLossStartsAtCutoff() {
+    setCutoff(Duration.ofHours(1));
+    long cutoffMs = reconciler.getState(BOOK).cutoffMs();
+    reconcileBook();
+    book.createBackup().run();
+    assertEquals(cutoffMs, reconciler.beginStatement(BOOK).fromMs());
+  }
+
+  @Test
+  void firstLimitHaltsBookInWhichTwoSourcesHaveReportedOneTrade() {
+    book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);
+    OrderReport trade = createTrade("a", "1", 40);
+    applyReport(trade, 40, 0);
+    createReconciler("copy").applyReport(BOOK, trade.toBuilder().setOrder("copy/a").build());
+    book.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
+    assertTrue(getLimit().halted());
+  }
+
   private static OrderReport renameExecution(OrderReport trade) {
     return trade.toBuilder()
         .setExecution(TRADE_DATE, trade.executionId() + ".0", trade.tradeQuantity(), 1)

@@ -6,10 +6,7 @@ import static io.stategrid.risk.RiskStatus.EXECUTION_ID_REUSED;
 import static io.stategrid.risk.RiskStatus.HALTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.stategrid.Processor;
-import io.stategrid.ProcessorContext;
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,16 +139,5 @@ class TradeTimesTest extends BookFixture {
     long[] sum = {0};
     runInBook(context -> sum[0] = ExecutionLog.sumLaterExecutions(context, INSTRUMENT, timeMs));
     return sum[0];
-  }
-
-  private void runInBook(Consumer<ProcessorContext> action) {
-    book.update(
-        Processor.of(
-            "test.action",
-            1,
-            AmountArguments.class,
-            RiskResult.class,
-            (context, _, _) -> action.accept(context)),
-        new AmountArguments(0));
   }
 }

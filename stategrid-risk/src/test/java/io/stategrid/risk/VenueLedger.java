@@ -153,6 +153,14 @@ final class VenueLedger {
         .toList();
   }
 
+  /** A file has only the orders with a remaining quantity, and shows none as pending. */
+  List<OrderReport> listFileOrders() {
+    return orders.stream()
+        .filter(order -> order.leavesQuantity > 0)
+        .map(order -> describeOrder(ReportType.STATUS, order).setTimeMs(0).build())
+        .toList();
+  }
+
   /** An entry names its order only if {@code isKnownKey} holds for the order's key. */
   List<OrderReport> listExecutions(long fromMs, Predicate<String> isKnownKey) {
     return executions.stream()

@@ -137,12 +137,18 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
         book.used(),
         book.halted() ? 1 : 0,
         book.maxMarkAgeSeconds(),
-        book.hasOrders() ? 1 : 0);
+        book.hasOrders() ? 1 : 0,
+        book.awaitsLimits() ? 1 : 0);
   }
 
   BookArguments decodeBook() {
     return new BookArguments(
-        getValue(0), getValue(1), getValue(2) != 0, (int) getValue(3), getValue(4) != 0);
+        getValue(0),
+        getValue(1),
+        getValue(2) != 0,
+        (int) getValue(3),
+        getValue(4) != 0,
+        getValue(5) != 0);
   }
 
   public static BookLoad flattenPosition(long instrument) {

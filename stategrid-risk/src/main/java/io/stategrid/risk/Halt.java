@@ -16,6 +16,9 @@ public record Halt(String reason, boolean reduceOnly, long timeMs) {
   /** The reason of the firm's halt after an accepted loss. */
   public static final String LOSS_REASON = "accept-loss";
 
+  /** The reason of an import's halt of a book whose other limits it has yet to restore. */
+  public static final String IMPORT_REASON = "import: restoring its limits";
+
   /** Starts the reason of the firm's halt in a book outside the hierarchy. */
   public static final String FIRM_PREFIX = "firm: ";
 

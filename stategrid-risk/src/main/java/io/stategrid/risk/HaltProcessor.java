@@ -57,6 +57,11 @@ final class HaltProcessor {
     }
   }
 
+  /** Halts an existing book. The caller writes the sequence. */
+  static void haltBook(ProcessorContext context, String reason) {
+    changeHalts(context, RiskScope.ofBook(context.getRoutingKey()), Action.HALT, reason, "");
+  }
+
   /** Returns {@code REDUCE_ONLY} if a book that is not halted admits only closing orders. */
   static RiskStatus checkBookHalts(ProcessorContext context, boolean isClosing) {
     Row<BookControls> controls = BookControls.getRow(context);

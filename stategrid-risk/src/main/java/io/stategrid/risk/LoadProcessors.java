@@ -68,9 +68,10 @@ final class LoadProcessors {
               new BookArguments(
                   stored.limit(),
                   Math.max(0, stored.used()),
-                  stored.halted(),
+                  book.awaitsLimits() ? book.halted() : stored.halted(),
                   stored.maxMarkAgeSeconds(),
-                  book.hasOrders())),
+                  book.hasOrders(),
+                  book.awaitsLimits())),
           result);
       return;
     }
@@ -80,6 +81,9 @@ final class LoadProcessors {
     limit.setInt(BookLimit.MAX_MARK_AGE_SECONDS, book.maxMarkAgeSeconds());
     limit.setBoolean(BookLimit.HAS_ORDERS, book.hasOrders());
     finishNewBook(context, limit, result);
+    if (book.awaitsLimits()) {
+      HaltProcessor.haltBook(context, Halt.IMPORT_REASON);
+    }
   }
 
   static void correctQuantity(

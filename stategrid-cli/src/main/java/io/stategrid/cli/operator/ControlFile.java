@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -104,8 +105,12 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
     }
     List<BookEntry> books = new ArrayList<>();
     for (long book : bookIds) {
-      // A book that has been removed from the hierarchy refuses orders, so its import stays halted.
-      if (listedBooks.contains(book) || !controls.needsVerification(book)) {
+      List<Halt> halts = controls.listHalts(RiskScope.ofBook(book));
+      // A book that has been removed from the hierarchy, or that has only some of its limits,
+      // refuses
+      // orders. So its import stays halted.
+      if ((listedBooks.contains(book) || !controls.needsVerification(book))
+          && halts.stream().noneMatch(halt -> halt.reason().equals(Halt.IMPORT_REASON))) {
         LimitUsage usage = controls.getUsage(RiskScope.ofBook(book));
         books.add(
             new BookEntry(
@@ -117,7 +122,7 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
                     .map(entry ->
                         new PositionLimit(registry.getInstrument(entry.getKey()), entry.getValue()))
                     .toList(),
-                controls.listHalts(RiskScope.ofBook(book))));
+                halts));
       }
     }
     return new ControlFile(0, books, parents);
@@ -208,25 +213,26 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
   }
 
   /**
-   * Sets each limit, halt and parent of this file, and removes none of the cluster's. Returns the
-   * books that need no {@link Halt#UNSPECIFIED_REASON}.
+   * Sets each limit, halt and parent of this file, and removes none of the cluster's. It then ends
+   * each {@link Halt#IMPORT_REASON}.
    */
-  List<Long> restoreControls(Grid grid) {
+  void restoreControls(Grid grid) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
-    List<Long> restoredBooks = new ArrayList<>();
     for (BookEntry book : books) {
       RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
       restoreBook(controls, registry, scope, book);
-      if (book.halts().stream().noneMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON))) {
-        restoredBooks.add(scope.id());
-      }
     }
     for (ParentEntry parent : parents) {
       List<Long> members = parent.books().stream().map(registry::getBookId).toList();
       restoreParent(controls, getScope(registry, parent.desk()), parent, members);
     }
-    return restoredBooks;
+    listBooks(registry)
+        .forEach(book -> controls.resumeScope(RiskScope.ofBook(book), Halt.IMPORT_REASON));
+  }
+
+  Set<Long> listBooks(Registry registry) {
+    return books.stream().map(book -> registry.getBookId(book.name())).collect(Collectors.toSet());
   }
 
   /** Returns {@code limit}, or {@code storedLimit} if the file has none. */

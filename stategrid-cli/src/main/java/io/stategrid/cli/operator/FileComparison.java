@@ -66,7 +66,7 @@ final class FileComparison {
   private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final List<Long> booksToHalt = new ArrayList<>();
-  private final Set<Long> alreadyHaltedBooks = new HashSet<>();
+  private final Set<Long> booksAwaitingLimits = new TreeSet<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
   private final Set<Long> omittedBookIds = new TreeSet<>();
   private final Set<Long> booksWithOrders = new TreeSet<>();
@@ -203,9 +203,20 @@ final class FileComparison {
     return booksLosingOrders.contains(book) || booksLosingLimits.contains(book);
   }
 
-  /** Returns whether the import halts the book, and for no other cause than its other limits. */
-  boolean isHaltedOnlyForLimits(long book) {
-    return !booksLosingOrders.contains(book) && !alreadyHaltedBooks.contains(book);
+  /**
+   * Gives those of {@code restoredBooks} that lack their other limits a halt of the import's own,
+   * which it can end also after an interruption. Returns those that exist and need it now.
+   */
+  List<Long> awaitLimits(Set<Long> restoredBooks) {
+    booksLosingLimits.stream().filter(restoredBooks::contains).forEach(booksAwaitingLimits::add);
+    booksLosingLimits.removeAll(booksAwaitingLimits);
+    List<Long> existingBooks = booksToHalt.stream().filter(booksAwaitingLimits::contains).toList();
+    booksToHalt.removeIf(book -> !needsHalt(book));
+    return existingBooks;
+  }
+
+  boolean awaitsLimits(long book) {
+    return booksAwaitingLimits.contains(book);
   }
 
   /** Returns the books whose parent, other limits or halts the cluster lacks. */
@@ -438,8 +449,6 @@ final class FileComparison {
             location, "halted", state.halted() || needsHalt(stored.id), storedState.halted());
       } else if (!storedState.halted()) {
         booksToHalt.add(stored.id);
-      } else {
-        alreadyHaltedBooks.add(stored.id);
       }
       compareValue(
           location,

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -140,7 +139,6 @@ public final class ImportCommand extends ClusterCommand {
   private @Nullable ControlFile controlFile;
   private FileCutoff cutoff;
   private OmittedBooks omittedBooks;
-  private List<Long> booksHaltedByCutoff = List.of();
   private String printedSummary = "";
 
   @Override
@@ -387,6 +385,13 @@ public final class ImportCommand extends ClusterCommand {
     Grid grid = connection.joinCluster();
     ImportRun run = plan.run();
     long cutoffMs = plan.cutoffMs();
+    Set<Long> restoredBooks =
+        controlFile == null || plan.options().wasComplete()
+            ? Set.of()
+            : controlFile.listBooks(new Registry(grid));
+    for (long book : plan.comparison().awaitLimits(restoredBooks)) {
+      new RiskControls(grid).haltScope(RiskScope.ofBook(book), Halt.IMPORT_REASON, false);
+    }
     AssumedCutoff assumedCutoff = cutoff.assumeCutoff(plan.claim().startTimeMs());
     // A cluster's own export lacks the executions that the cluster lacks, so it shows no cutoff.
     List<Book> statedBooks =
@@ -430,7 +435,10 @@ public final class ImportCommand extends ClusterCommand {
     if (plan.options().wasComplete() && cutoff.isExplicit()) {
       output.println("These positions have completed this name before, and keep their cutoff.");
     }
-    if (!plan.comparison().getBooksLosingLimits().isEmpty() || !plan.controls().isEqual()) {
+    if (!plan.comparison().getBooksLosingLimits().isEmpty()
+        || !plan.controls().isEqual()
+        || restoredBooks.stream()
+            .anyMatch(book -> plan.claim().isResumed() || plan.comparison().awaitsLimits(book))) {
       grid = joinCluster(connection, ControlFile.TABLES.stream());
       restoreControls(grid, plan.comparison(), !plan.options().wasComplete(), output);
     }
@@ -459,9 +467,13 @@ public final class ImportCommand extends ClusterCommand {
 
   private void endReplacement(Grid grid, ImportRun run, List<Book> books, PrintWriter output) {
     cutoff.checkAge("The books stay suspended until a newer file is imported");
-    booksHaltedByCutoff =
+    List<Long> booksHaltedByCutoff =
         run.applyToBooks(
             grid, books, BookLoad.endReplacement(), result -> result.differingCount() > 0);
+    RiskControls controls = new RiskControls(grid);
+    booksHaltedByCutoff.removeIf(book ->
+        controls.listHalts(RiskScope.ofBook(book)).stream()
+            .allMatch(halt -> halt.reason().equals(Halt.IMPORT_REASON)));
     output.printf(
         "Each quantity is the file's plus the executions since %s.%n",
         Instant.ofEpochMilli(cutoff.getTimeMs()));
@@ -500,17 +512,9 @@ public final class ImportCommand extends ClusterCommand {
   /** The books stay halted until they have all their limits. */
   private void restoreControls(
       Grid grid, FileComparison comparison, boolean mayRestore, PrintWriter output) {
-    Set<Long> haltedBooks = new TreeSet<>(comparison.getBooksLosingLimits());
+    Set<Long> haltedBooks = comparison.getBooksLosingLimits();
     if (controlFile != null && mayRestore) {
-      RiskControls controls = new RiskControls(grid);
-      for (long book : controlFile.restoreControls(grid)) {
-        if (haltedBooks.contains(book)
-            && comparison.isHaltedOnlyForLimits(book)
-            && !booksHaltedByCutoff.contains(book)) {
-          controls.resumeScope(RiskScope.ofBook(book), Halt.UNSPECIFIED_REASON);
-          haltedBooks.remove(book);
-        }
-      }
+      controlFile.restoreControls(grid);
       output.println(
           "Set the hierarchy and the other limits and halts of " + ControlFile.getPath(path));
     }

@@ -173,7 +173,9 @@ final class PositionLoader {
     if (state == null) {
       submitLoad(book.getId(), BookLoad.createBook(limit), limits);
     } else {
-      boolean isHalted = state.halted() || comparison.needsHalt(book.getId());
+      // The file of the other limits has each halt with its reason.
+      boolean awaitsLimits = comparison.awaitsLimits(book.getId());
+      boolean isHalted = (state.halted() && !awaitsLimits) || comparison.needsHalt(book.getId());
       submitLoad(
           book.getId(),
           BookLoad.restoreBook(
@@ -182,7 +184,8 @@ final class PositionLoader {
                   state.reserved(),
                   isHalted,
                   state.maxMarkAgeSeconds(),
-                  state.hasHadOrders())),
+                  state.hasHadOrders(),
+                  awaitsLimits)),
           limits);
     }
   }

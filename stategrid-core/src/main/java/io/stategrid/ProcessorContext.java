@@ -75,6 +75,20 @@ public interface ProcessorContext {
     return 0;
   }
 
+  /** Returns the {@link MemberInfo#memberId} of the process that has submitted this update. */
+  default long getCallerMemberId() {
+    return 0;
+  }
+
+  /**
+   * Returns for how long this primary has seen a member running without interruption, or -1 if that
+   * member is down or gone. For one that has run since this primary's own start, it is {@link
+   * Long#MAX_VALUE}. It follows the failure detector, so it can be late, and proves no exclusion.
+   */
+  default long getMemberUptimeMs(long memberId) {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns the wall clock of the primary's host, in milliseconds since the Unix epoch. It is for
    * dates; it can be wrong, and can step in either direction. It is constant during a call.

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quickfix.ApplicationAdapter;
@@ -22,6 +23,9 @@ final class SessionHandler extends ApplicationAdapter {
   private static final Pattern TOO_LOW_TEXT =
       Pattern.compile("MsgSeqNum too low, expecting [0-9]+ but received ([0-9]+)");
 
+  /** Exceeds the interval of {@link #pollLeases}. */
+  private static final Duration MAX_POLL_GAP = Duration.ofMillis(1500);
+
   private final FixSession session;
   private final SessionBooks books;
   private final ReportHandler reports;
@@ -32,6 +36,8 @@ final class SessionHandler extends ApplicationAdapter {
   private volatile boolean hasVenueLoggedOut;
 
   private int polledNumber;
+  private long pollTimeNs = System.nanoTime();
+  private boolean isRenewalSkipped;
 
   SessionHandler(
       FixSession session,
@@ -47,7 +53,18 @@ final class SessionHandler extends ApplicationAdapter {
   /** Renews the leases, unless the venue may have reports that the grid is not about to get. */
   void pollLeases() {
     books.writeSuspensions();
+    long previousPollNs = pollTimeNs;
+    pollTimeNs = System.nanoTime();
     if (session.isLoggedOn()) {
+      if (pollTimeNs - previousPollNs > MAX_POLL_GAP.toNanos() && !isRenewalSkipped) {
+        // After a pause, the venue's reports may still be in the socket.
+        isRenewalSkipped = true;
+        return;
+      }
+      if (isRenewalSkipped) {
+        isRenewalSkipped = false;
+        polledNumber = session.getLastNumber();
+      }
       polledNumber = Math.min(polledNumber, session.getLastNumber()); // A reset lowers the numbers.
       if (session.hasProcessed(polledNumber)) {
         polledNumber = session.getLastNumber();

@@ -156,6 +156,23 @@ class GatewayKillTest extends VenueModelFixture {
   }
 
   @Test
+  void otherProcessesRefuseWhileGatewayIsDownAndResumeWithoutStatement() throws Exception {
+    startProcess("none");
+    VenueModel.ModelOrder order = model.acceptOrder("m", book, 100);
+    session.awaitProcessing();
+    signalGateway("STOP");
+    try {
+      model.fillOrder(order, 30, "");
+      waitUntil(() -> reserveInOtherProcess() == RiskStatus.UNRECONCILED);
+    } finally {
+      signalGateway("CONT");
+    }
+    waitUntil(() -> reserveInOtherProcess() == RiskStatus.APPLIED);
+    // Had the refusal awaited the end of the lease, the book would have needed a statement.
+    assertUninterrupted(30, 70);
+  }
+
+  @Test
   void suspendsBooksAtSigterm() throws Exception {
     startProcess("none");
     // Process.destroy would also end the input.
@@ -188,6 +205,14 @@ class GatewayKillTest extends VenueModelFixture {
         TestProcesses.createJvm(
                 SuspendingGateway.class, gridFile, writeSettings(session), blockingEvent)
             .start();
+  }
+
+  private void signalGateway(String signalName) throws Exception {
+    assertEquals(
+        0,
+        new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + process.pid())
+            .start()
+            .waitFor());
   }
 
   private void killGatewayAt(String event) throws Exception {

@@ -35,6 +35,7 @@ import io.stategrid.Table;
  * @param hasActiveWriter whether the writer has renewed or begun a statement since it last
  *     suspended the source, as it does at its close
  * @param followsLoss whether no statement has begun since an accepted loss
+ * @param memberId the member that has last renewed the lease, or 0
  */
 record BookSource(
     boolean suspended,
@@ -61,7 +62,8 @@ record BookSource(
     long clockLeadMs,
     boolean resumed,
     boolean hasActiveWriter,
-    boolean followsLoss) {
+    boolean followsLoss,
+    long memberId) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -93,4 +95,5 @@ record BookSource(
   static final BooleanField<BookSource> HAS_ACTIVE_WRITER =
       SCHEMA.getBooleanField("hasActiveWriter");
   static final BooleanField<BookSource> FOLLOWS_LOSS = SCHEMA.getBooleanField("followsLoss");
+  static final LongField<BookSource> MEMBER_ID = SCHEMA.getLongField("memberId");
 }

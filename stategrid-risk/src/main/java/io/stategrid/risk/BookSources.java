@@ -20,17 +20,20 @@ import java.util.function.Predicate;
 /** Registers, suspends and resumes the sources of a book. */
 final class BookSources {
   /**
-   * Lets a reservation check all sources with one lookup, because neither the end of a lease nor an
-   * accepted loss writes a row.
+   * Lets a reservation check all sources without listing them, because neither the end of a lease,
+   * a member's failure nor an accepted loss writes a row. The row at {@link #KEY} describes the
+   * book. Those from 1 to its {@code holderCount} each have one source's expiry and member.
    *
    * @param expiryMs the earliest {@link BookSource#leaseExpiryMs}
    * @param lossEpoch the {@link BookSource#lossEpoch} of every source
    * @param createTimeMs the wall time of the first registration, which a source's removal keeps
    */
-  record Lease(long expiryMs, long lossEpoch, long createTimeMs) {
+  record Lease(long expiryMs, long lossEpoch, long createTimeMs, long holderCount, long memberId) {
     static final Table<Lease> TABLE = Table.ofReplicasOnly("risk.source_leases", Lease.class);
     static final LongField<Lease> EXPIRY_MS = TABLE.getSchema().getLongField("expiryMs");
     static final LongField<Lease> EPOCH = TABLE.getSchema().getLongField("lossEpoch");
+    static final LongField<Lease> HOLDER_COUNT = TABLE.getSchema().getLongField("holderCount");
+    static final LongField<Lease> MEMBER_ID = TABLE.getSchema().getLongField("memberId");
     static final long KEY = 0;
   }
 
@@ -43,12 +46,23 @@ final class BookSources {
     return getRemainingLeaseMs(context, limit) > 0;
   }
 
-  /** Returns the time until the first lease expires; 0 if one has, or after an accepted loss. */
+  /**
+   * Returns the time until the first lease expires. It is 0 if one has, after an accepted loss, and
+   * from a failure of a source's member until that source renews its lease.
+   */
   static long getRemainingLeaseMs(ProcessorContext context, Row<BookLimit> limit) {
     if (!limit.getBoolean(BookLimit.HAS_SOURCES)) {
       return Long.MAX_VALUE;
     }
     Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);
+    for (long key = lease.getLong(Lease.HOLDER_COUNT); key > Lease.KEY; key--) {
+      Row<Lease> holder = context.getRow(Lease.TABLE, key);
+      long renewalMs = holder.getLong(Lease.EXPIRY_MS) - Reconciler.LEASE_DURATION.toMillis();
+      if (context.getMemberUptimeMs(holder.getLong(Lease.MEMBER_ID))
+          < Math.max(0, context.getPartitionTimeMs() - renewalMs)) {
+        return 0;
+      }
+    }
     return context.getLossEpoch() == lease.getLong(Lease.EPOCH)
         ? Math.max(0, lease.getLong(Lease.EXPIRY_MS) - context.getPartitionTimeMs())
         : 0;
@@ -136,6 +150,7 @@ final class BookSources {
   static void resumeSource(ProcessorContext context, Row<BookSource> source, boolean hasLease) {
     source.setBoolean(SUSPENDED, false);
     source.setBoolean(BookSource.RESUMED, true);
+    source.setLong(BookSource.MEMBER_ID, hasLease ? context.getCallerMemberId() : 0);
     source.setLong(
         LEASE_EXPIRY_MS,
         hasLease
@@ -273,17 +288,24 @@ final class BookSources {
     List<String> names = listNames(context);
     List<String> suspendedNames = new ArrayList<>();
     long expiryMs = Long.MAX_VALUE;
+    long holderCount = 0;
     for (String name : names) {
       Row<BookSource> source = context.getRow(BookSource.TABLE, name);
       refreshSource(context, source);
       expiryMs = Math.min(expiryMs, source.getLong(LEASE_EXPIRY_MS));
       if (source.getBoolean(SUSPENDED)) {
         suspendedNames.add(name);
+      } else if (source.getLong(BookSource.MEMBER_ID) != 0) {
+        Row<Lease> holder = context.getRow(Lease.TABLE, ++holderCount);
+        holder.setLong(Lease.EXPIRY_MS, source.getLong(LEASE_EXPIRY_MS));
+        holder.setLong(Lease.MEMBER_ID, source.getLong(BookSource.MEMBER_ID));
       }
     }
     context
         .getRow(Lease.TABLE, Lease.KEY)
-        .set(new Lease(expiryMs, context.getLossEpoch(), getFirstRegistrationMs(context)));
+        .set(
+            new Lease(
+                expiryMs, context.getLossEpoch(), getFirstRegistrationMs(context), holderCount, 0));
     Row<BookSuspension> suspension = getSuspension(context);
     int countChange = (suspendedNames.isEmpty() ? 0 : 1) - (suspension.exists() ? 1 : 0);
     if (!suspendedNames.isEmpty()) {

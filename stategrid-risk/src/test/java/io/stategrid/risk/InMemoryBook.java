@@ -38,6 +38,7 @@ final class InMemoryBook implements ProcessorContext {
   private int listedRowCount;
   private long lastRebootTimeMs = Long.MIN_VALUE;
   private long lossEpoch;
+  private long memberUptimeMs = Long.MAX_VALUE;
   private long timeMs = 1_800_000_000_000L;
 
   <A, R> R update(Processor<A, R> processor, A arguments) {
@@ -200,6 +201,21 @@ final class InMemoryBook implements ProcessorContext {
   @Override
   public long getLastRebootTimeMs() {
     return lastRebootTimeMs;
+  }
+
+  /** Every update comes from one member. */
+  @Override
+  public long getCallerMemberId() {
+    return 1;
+  }
+
+  void setMemberUptimeMs(long uptimeMs) {
+    memberUptimeMs = uptimeMs;
+  }
+
+  @Override
+  public long getMemberUptimeMs(long memberId) {
+    return memberUptimeMs;
   }
 
   @Override

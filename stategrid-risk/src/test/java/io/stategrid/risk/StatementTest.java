@@ -165,6 +165,18 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void refusesFromFailureOfSourcesMemberUntilItsNextRenewal() {
+    book.setMemberUptimeMs(-1);
+    assertEquals(UNRECONCILED, reserveOrder("a", 1, 1));
+    book.advanceTime(Duration.ofSeconds(3));
+    book.setMemberUptimeMs(100);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+
+    assertFalse(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
   void expiredLeaseNeedsStatement() {
     for (int index = 0; index < 3; index++) {
       reconciler.renewLeases(List.of(BOOK));

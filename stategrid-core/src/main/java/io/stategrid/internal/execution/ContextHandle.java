@@ -51,6 +51,16 @@ final class ContextHandle implements ProcessorContext {
   }
 
   @Override
+  public long getCallerMemberId() {
+    return getInvocation().getCallerMemberId();
+  }
+
+  @Override
+  public long getMemberUptimeMs(long memberId) {
+    return getInvocation().getMemberUptimeMs(memberId);
+  }
+
+  @Override
   public long getWallTimeMs() {
     return getInvocation().getWallTimeMs();
   }

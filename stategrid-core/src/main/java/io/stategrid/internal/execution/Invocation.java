@@ -7,6 +7,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.catalog.DeclarationGate;
+import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.schema.CallLoan;
 import io.stategrid.internal.schema.CallRow;
@@ -100,6 +101,8 @@ final class Invocation implements ProcessorContext {
   private long partitionTimeMs;
   private long wallTimeMs;
   private long lossEpoch;
+  private long callerMemberId;
+  private final MemberUptimes uptimes = new MemberUptimes();
   private boolean isRowMemoryLow;
   private Catalog catalog = Catalog.EMPTY;
   private boolean reusesHandles;
@@ -325,6 +328,24 @@ final class Invocation implements ProcessorContext {
   @Override
   public long getLossEpoch() {
     return lossEpoch;
+  }
+
+  void setCallerMemberId(long memberId) {
+    callerMemberId = memberId;
+  }
+
+  @Override
+  public long getCallerMemberId() {
+    return callerMemberId;
+  }
+
+  void setMembers(List<Member> members, long nowNs) {
+    uptimes.setMembers(members, nowNs);
+  }
+
+  @Override
+  public long getMemberUptimeMs(long memberId) {
+    return uptimes.getUptimeMs(memberId, startNs);
   }
 
   @Override

@@ -131,7 +131,6 @@ public final class ProcessorRunner {
   private int runningProcessorId;
   private int argumentsOffset;
   private int argumentsLength;
-  private long callerMemberId;
   private @Nullable DirectBuffer requests;
   private @Nullable DirectBuffer runningEntry;
 
@@ -154,6 +153,7 @@ public final class ProcessorRunner {
     quarantine.onClusterState(state);
     invocation.setLossEpoch(state.lossEpoch());
     invocation.setCatalog(state.catalog());
+    invocation.setMembers(state.members(), context.getNowNs());
   }
 
   /** Adds the rows that a request will probably access to the prefetcher of {@code rows}. */
@@ -186,7 +186,7 @@ public final class ProcessorRunner {
    */
   @SuppressWarnings("ReferenceEquality") // Under G1, storing a reference can cost a fence.
   public void beginBatch(long memberId, DirectBuffer buffer, DirectBuffer entry) {
-    callerMemberId = memberId;
+    invocation.setCallerMemberId(memberId);
     if (requests != buffer || runningEntry != entry) {
       requests = buffer;
       runningEntry = entry;
@@ -326,7 +326,7 @@ public final class ProcessorRunner {
   }
 
   long getCallerMemberId() {
-    return callerMemberId;
+    return invocation.getCallerMemberId();
   }
 
   /** Makes the running call fail, however it ends. */

@@ -13,9 +13,11 @@ import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.OrderDecision;
 import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.ReportOutcome;
+import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import java.lang.System.Logger.Level;
@@ -107,11 +109,7 @@ final class RiskClient {
   }
 
   boolean isOpen(TrackedOrder order) {
-    ReadResult<OpenOrder> result = grid.get(OpenOrder.TABLE, order.book(), order.rowKey());
-    if (result.status() == ReadStatus.UNAVAILABLE) {
-      throw new GridException("cannot read order=" + order.rowKey());
-    }
-    return result.status() != ReadStatus.ABSENT;
+    return isPresent(grid.get(OpenOrder.TABLE, order.book(), order.rowKey()));
   }
 
   /** An order stays reserved only if this returns {@code APPLIED}. */
@@ -153,6 +151,36 @@ final class RiskClient {
     } catch (CompletionException exception) {
       throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }
+  }
+
+  boolean hasPosition(long book, long instrument) {
+    return retryCall(() -> isPresent(grid.get(Position.TABLE, book, instrument)));
+  }
+
+  private static boolean isPresent(ReadResult<?> result) {
+    if (result.status() == ReadStatus.UNAVAILABLE) {
+      throw new GridException("the read has status=" + result.status());
+    }
+    return result.status() != ReadStatus.ABSENT;
+  }
+
+  /** Returns whether a source has booked the trade, or the one that a bust names, as it stands. */
+  boolean hasBookedTrade(long book, OrderReport execution) {
+    OrderReport copy =
+        OrderReport.builderForEncodedNumbers(
+                ReportType.TRADE, execution.instrument(), execution.buy())
+            .setExecution(
+                execution.tradeDate(),
+                execution.type() == ReportType.BUST
+                    ? execution.referenceId()
+                    : execution.executionId(),
+                execution.tradeQuantity(),
+                execution.tradePrice())
+            // Any copy before the cutoff would count as booked.
+            .setTimeMs(Long.MAX_VALUE)
+            .setCopy(true)
+            .build();
+    return retryCall(() -> applyReport(book, copy)).status() == RiskStatus.DUPLICATE;
   }
 
   /** Returns false if the book has no limit yet, and so cannot be halted. */

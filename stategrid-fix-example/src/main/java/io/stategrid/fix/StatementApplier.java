@@ -34,6 +34,9 @@ final class StatementApplier {
     final Map<String, OrderReport> ordersByKey = new LinkedHashMap<>();
     final Map<Long, TrackedOrder> ordersByVenueId = new HashMap<>();
     final List<OrderReport> executions = new ArrayList<>();
+
+    /** Whether the book has a position in an unnamed instrument. */
+    final Map<Long, Boolean> holdingsById = new HashMap<>();
   }
 
   /** The consequences of the entries that cannot be read. */
@@ -137,7 +140,7 @@ final class StatementApplier {
           (book, entry) -> {
             if (entry.getTimeMs(TransactTime.FIELD)
                 >= Objects.requireNonNull(startTimesMs.get(book))) {
-              addExecution(entry, Objects.requireNonNull(parts.get(book)));
+              addExecution(book, entry, Objects.requireNonNull(parts.get(book)));
             }
           });
       errors.haltCauses.forEach((book, cause) -> {
@@ -241,13 +244,38 @@ final class StatementApplier {
     }
   }
 
-  private void addExecution(VenueReport entry, BookStatement part) {
+  private void addExecution(long book, VenueReport entry, BookStatement part) {
+    OrderReport unnamedExecution = findUnnamedExecution(book, entry, part);
+    if (unnamedExecution != null) {
+      part.executions.add(unnamedExecution);
+      return;
+    }
     TrackedOrder order = part.ordersByVenueId.get(entry.getVenueOrderId());
     order = order != null ? order : orders.findListedOrder(entry);
     OrderReport.Builder execution =
         entry.createExecution(order != null ? order.rowKey() : "").toBuilder();
     part.executions.add(
         execution.setClientOrderId(Objects.requireNonNullElse(entry.findClientId(), "")).build());
+  }
+
+  /**
+   * Returns the entry as it was booked before its SecurityID, a number, became a name; or null. The
+   * instrument is part of an execution's key, so under the name it would be booked again.
+   */
+  private @Nullable OrderReport findUnnamedExecution(
+      long book, VenueReport entry, BookStatement part) {
+    VenueReport unnamed = entry.findUnnamedForm();
+    if (unnamed == null
+        || !part.holdingsById.computeIfAbsent(
+            unnamed.getInstrument(), id -> risk.hasPosition(book, id))) {
+      return null;
+    }
+    try {
+      OrderReport execution = unnamed.createExecution("");
+      return risk.hasBookedTrade(book, execution) ? execution : null;
+    } catch (IllegalArgumentException _) {
+      return null; // Its quantity fits only the name's decimal places.
+    }
   }
 
   private void applyPart(long book, long generation, SourceState begunState, Statement statement) {

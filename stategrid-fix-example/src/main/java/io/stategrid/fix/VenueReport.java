@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Registry;
 import io.stategrid.risk.ReportType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -75,6 +76,17 @@ final class VenueReport {
     VenueReport report = new VenueReport(fields, names);
     report.orderInstrument = order.instrument();
     report.instrument = instrument;
+    return report;
+  }
+
+  /** Returns this report for the id with its SecurityID's digits, or null unless that is a name. */
+  @Nullable VenueReport findUnnamedForm() {
+    String securityId = fields.getValue(SecurityID.FIELD);
+    if (!Registry.isId(securityId) || Long.parseLong(securityId) == getInstrument()) {
+      return null;
+    }
+    VenueReport report = new VenueReport(fields, names);
+    report.instrument = Long.parseLong(securityId);
     return report;
   }
 

@@ -7,6 +7,7 @@ import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.FxRate;
 import io.stategrid.risk.Instrument;
+import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.PricePublisher;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
@@ -94,6 +95,23 @@ class GatewayNamesTest extends VenueModelFixture {
     registry.registerInstrument(new Instrument(Long.toString(number), "", BigDecimal.TEN));
     sendFill("11=manual|37=V1|48=%d|39=2|38=2|32=2|14=2|151=0".formatted(number));
     assertEquals(359_980_0000L, getExposure());
+  }
+
+  @Test
+  void booksTradeOnceWhoseNumberBecomesAName() throws Exception {
+    startGateway("Books=" + bookName + "," + otherBook);
+    VenueModel.ModelOrder order = model.createOrder("m", book, 900);
+    order.instrument = 8_000_000 + otherBook;
+    grid.update(RiskModel.MARK, book, new MarkArguments(order.instrument, PRICE, 0));
+    model.fillOrder(order, 900, "");
+    skipNumber();
+    awaitReconciliation();
+
+    registry.registerInstrument(
+        new Instrument(Long.toString(order.instrument), "", BigDecimal.ONE));
+    skipNumber();
+    awaitReconciliation();
+    assertEquals(900 * PRICE, getExposure());
   }
 
   @Test

@@ -59,7 +59,8 @@ import java.time.Duration;
  * @param excludedQuantity the signed fills that a cutoff has excluded before an allowance's record
  * @param amendmentTimeMs the venue's time of the newest bust or correction in a statement, or 0
  * @param listedStatementId the last statement that has listed it, or 0
- * @param provisional whether its only reports during {@code statementId} are delayed statuses
+ * @param provisional whether it was open before {@code statementId}, and has had only delayed
+ *     statuses since
  * @param hasInitialStatus whether a live report has acknowledged it without fills
  */
 public record OrderState(

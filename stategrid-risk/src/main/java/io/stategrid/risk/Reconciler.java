@@ -37,6 +37,9 @@ public final class Reconciler {
 
   private static final int MAX_IN_FLIGHT = 256;
 
+  /** A running gateway answers a file's begin with statements of its own, at growing intervals. */
+  private static final int MAX_FILE_ATTEMPT_COUNT = 5;
+
   private final Grid grid;
   private final RiskModel model;
   private final Registry registry;
@@ -197,15 +200,22 @@ public final class Reconciler {
   /**
    * Begins and applies a statement that was produced at {@code asOfMs}, such as a file. It keeps
    * the orders that have changed since, and is stale if the source has been suspended since. It
-   * starts no lease, and does not replace the source's writer.
+   * does not replace the source's writer, and starts a lease unless that has suspended the source
+   * last.
    */
   public StatementResult applyPastStatement(
       long book, long asOfMs, List<OrderReport> orders, List<OrderReport> executions) {
     Statement statement = new Statement(asOfMs, orders, executions);
-    SourceState begun = applyStep(book, new SourceStep(Kind.BEGIN, source, 0, 0, asOfMs, ""));
-    return begun.status() == RiskStatus.APPLIED
-        ? applyStatement(book, begun, statement, 0)
-        : new StatementResult(begun.status(), begun.detail(), List.of());
+    for (int attemptCount = 1; ; attemptCount++) {
+      SourceState begun = applyStep(book, new SourceStep(Kind.BEGIN, source, 0, 0, asOfMs, ""));
+      if (begun.status() != RiskStatus.APPLIED) {
+        return new StatementResult(begun.status(), begun.detail(), List.of());
+      }
+      StatementResult result = applyStatement(book, begun, statement, 0);
+      if (result.status() != RiskStatus.STALE_STATEMENT || attemptCount == MAX_FILE_ATTEMPT_COUNT) {
+        return result;
+      }
+    }
   }
 
   /** Applies a live report. One that is outside the venue contract suspends the source. */

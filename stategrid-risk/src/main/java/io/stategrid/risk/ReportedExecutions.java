@@ -183,7 +183,8 @@ final class ReportedExecutions {
     trade.setBoolean(AWAITS_REPORT, !isLive);
     trade.setBoolean(LACKS_ORDER, report.orderId().isEmpty());
     trade.setInt(TradeProcessors.ORDER_HASH, (int) report.venueOrderId());
-    if (isBookedByOtherSource(context, report)) {
+    trade.setBoolean(TradeProcessors.GRANTED, grantTimeMs != 0);
+    if (isBookedByOtherSource(context, report, grantTimeMs != 0)) {
       BookRows.haltBook(context);
     }
     // A bust that has preceded its trade assumed its own quantity. That stays the better value of
@@ -216,8 +217,13 @@ final class ReportedExecutions {
     return new Booking(RiskStatus.APPLIED, Math.addExact(quantity, change));
   }
 
-  /** Returns whether the trade may be a drop copy that is not marked as one. */
-  private boolean isBookedByOtherSource(ProcessorContext context, OrderReport trade) {
+  /**
+   * Returns whether the trade may be a drop copy that is not marked as one. Two venues can have
+   * equal ids, so it is none if each source has placed its own order, or if the times are far
+   * apart.
+   */
+  private boolean isBookedByOtherSource(
+      ProcessorContext context, OrderReport trade, boolean isGranted) {
     return trade.venueOrderId() != 0
         && BookSources.listNames(context).stream()
             .filter(name -> !name.equals(trade.source()))
@@ -226,7 +232,9 @@ final class ReportedExecutions {
                     .get())
             .anyMatch(other ->
                 other.reportedQuantity() == trade.getSignedQuantity()
-                    && other.orderHash() == (int) trade.venueOrderId());
+                    && other.orderHash() == (int) trade.venueOrderId()
+                    && !(isGranted && other.granted())
+                    && Math.abs(other.timeMs() - trade.timeMs()) <= TradeTimes.CLOCK_TOLERANCE_MS);
   }
 
   /** The newest amendment sets the trade's quantity, in whichever order they arrive. */

@@ -41,7 +41,8 @@ final class ReportedOrders {
       return applyRejection(context, order);
     }
     boolean isLate = isLate(source, order, report);
-    boolean isConfirmed = isCurrent(source, order) && !order.getBoolean(PROVISIONAL);
+    boolean isUnconfirmed =
+        OrderRows.isOpen(order) && (!isCurrent(source, order) || order.getBoolean(PROVISIONAL));
     if (!OrderRows.isOpen(order) && startsOrder(order, report, isLate)) {
       startOrder(context, order, report);
       if (report.isAmendment()) {
@@ -83,7 +84,7 @@ final class ReportedOrders {
             && order.getBoolean(ACKNOWLEDGED)
             && report.leavesQuantity() > order.getLong(LEAVES);
     storeReport(context, source, order, report);
-    order.setBoolean(PROVISIONAL, report.type() == ReportType.DELAYED_STATUS && !isConfirmed);
+    order.setBoolean(PROVISIONAL, report.type() == ReportType.DELAYED_STATUS && isUnconfirmed);
     // A difference that has suspended the source must not invalidate each of its statements.
     long missingQuantity = order.getLong(CUMULATIVE) - order.getLong(BOOKED);
     return !isRaised && (missingQuantity == 0 || missingQuantity == oldMissingQuantity);

@@ -214,11 +214,14 @@ final class StatementOrders {
     return differences.isEmpty() ? "" : differences.first();
   }
 
-  /** Leaves the book to a later statement, unless this one has already ended. */
+  /**
+   * Leaves the book to a statement or a file that is produced later, unless this one is complete.
+   */
   static void invalidateStatement(
       ProcessorContext context, Row<BookSource> source, long statementId) {
-    if (BookSources.checkStatement(source, statementId) == RiskStatus.APPLIED) {
-      BookSources.suspendSource(context, source, 0);
+    if (source.getBoolean(BookSource.SUSPENDED)
+        && source.getLong(BookSource.BEGUN_STATEMENT_ID) == statementId) {
+      BookSources.suspendSource(context, source, context.getWallTimeMs() + 1);
     }
   }
 

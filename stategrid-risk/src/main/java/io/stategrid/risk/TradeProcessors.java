@@ -32,6 +32,7 @@ final class TradeProcessors {
    * @param awaitsReport whether a statement has booked it, and no live report has followed
    * @param lacksOrder whether no order's booked quantity includes it
    * @param versions the encoded {@link TradeVersions}; empty for a trade as it was reported
+   * @param granted whether it fills an order that the book has reserved for its source
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Trade(
@@ -51,7 +52,8 @@ final class TradeProcessors {
       String tradeId,
       boolean awaitsReport,
       boolean lacksOrder,
-      byte[] versions) {}
+      byte[] versions,
+      boolean granted) {}
 
   private static final Schema<Trade> SCHEMA = Schema.of(Trade.class);
   static final LongField<Trade> INSTRUMENT = SCHEMA.getLongField("instrument");
@@ -67,6 +69,7 @@ final class TradeProcessors {
   static final BooleanField<Trade> AWAITS_REPORT = SCHEMA.getBooleanField("awaitsReport");
   static final BooleanField<Trade> LACKS_ORDER = SCHEMA.getBooleanField("lacksOrder");
   static final BytesField<Trade> VERSIONS = SCHEMA.getBytesField("versions");
+  static final BooleanField<Trade> GRANTED = SCHEMA.getBooleanField("granted");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */

@@ -391,7 +391,8 @@ class BookUpgradeTest extends BookFixture {
             "",
             false,
             false,
-            new byte[0]));
+            new byte[0],
+            false));
   }
 
   private void storeLimit(long openBuyAmount, boolean hasOrders, int unreconciledCount) {

@@ -300,6 +300,17 @@ class ReportProcessorTest extends BookFixture {
   }
 
   @Test
+  void equalIdsOfOwnOrdersAtTwoVenuesHaltNothing() {
+    Reconciler other = createReconciler("other");
+    other.applyStatement(BOOK, other.beginStatement(BOOK), createStatement());
+    reserveOrder("other/a", 100, 1);
+    OrderReport trade = createTrade("a", "1", 100).toBuilder().setTotals(100, 0).build();
+    applyReport(trade);
+    other.applyReport(BOOK, trade.toBuilder().setOrder("other/a").build());
+    assertBook(200, 0);
+  }
+
+  @Test
   void unmarkedDropCopyHalts() {
     OrderReport trade = createTrade("a", "1", 40);
     applyReport(trade, 40, 60);

@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Grid;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +222,31 @@ class StatementCheckTest extends BookFixture {
     createReconciler("copy").applyReport(BOOK, trade.toBuilder().setOrder("copy/a").build());
     book.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
     assertTrue(getLimit().halted());
+  }
+
+  @Test
+  void fileOutlastsStatementThatGatewayBeginsDuringIt() {
+    AtomicInteger updateCount = new AtomicInteger();
+    Grid grid =
+        book.createGrid(() -> {
+          if (updateCount.incrementAndGet() == 2) {
+            reconciler.beginStatement(BOOK);
+          }
+        });
+    assertEquals(
+        APPLIED,
+        new Reconciler(grid, MODEL, SOURCE)
+            .applyPastStatement(BOOK, book.getWallTimeMs(), List.of(), List.of())
+            .status());
+  }
+
+  @Test
+  void entryOfEndedOrderDoesNotReplaceNewOrderWithItsIds() {
+    SourceState begun = reconciler.beginStatement(BOOK);
+    Statement statement = createStatement(createStatus("a", 0, 20));
+    applyReport(createReport(ReportType.DELAYED_STATUS, "a").build(), 0, 30);
+    reconciler.applyStatement(BOOK, begun, statement);
+    assertHeadroom(970);
   }
 
   private static OrderReport renameExecution(OrderReport trade) {

@@ -39,3 +39,12 @@ A new book is now suspended until its last batch, as a replaced one is, and only
 The import's start was the cutoff, which ignores each execution since the file was produced (O23). A file cannot include an execution after its last modification, so that time is the better bound, with one second for
 file systems that truncate it. The first plan trusted it. But a zip archive stores local times, so a file from New York looks five hours older on a host in UTC, and the afternoon's trades would
 count twice. An execution between the two times is therefore added and halts its book. Where the file is as the manual requires, and its time is right, there is none.
+
+## Measurements
+
+500,000 positions in 2,000 books. Three members and the command shared four cores of a loaded machine, with default settings. The two versions ran alternately, in two series of three.
+
+| Seconds | Release 0.4 | With these checks |
+| --- | --- | --- |
+| Plain import into a new cluster | 9.3 to 10.6 | 9.9 to 12.2 |
+| `--overwrite` of every quantity | 10.3 to 12.0 | 10.3 to 13.4 |

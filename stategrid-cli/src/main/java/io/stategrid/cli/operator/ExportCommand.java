@@ -19,13 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,11 +43,16 @@ import picocli.CommandLine.Parameters;
             + " while trading continues.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ExportCommand extends ClusterCommand {
+  private record BookCheck(Book book, CompletableFuture<Boolean> isUnreconciled) {}
+
+  private static final int MAX_PENDING_CHECK_COUNT = 256;
+
   @Parameters(
       paramLabel = "FILE",
       description = "Is created or replaced once the export is complete.")
   Path path;
 
+  private final Deque<BookCheck> pendingChecks = new ArrayDeque<>();
   private final Set<Long> unreconciledBooks = new TreeSet<>();
   private final Set<Long> importedBooks = new TreeSet<>();
 
@@ -84,6 +93,7 @@ public final class ExportCommand extends ClusterCommand {
               books.add(copyBook(grid, stored, clock.orElse(null)));
             }
           });
+      awaitChecks(0);
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
       List<Long> controlledBooks =
           books.stream().filter(Book::hasOtherLimits).map(Book::getId).toList();
@@ -139,20 +149,30 @@ public final class ExportCommand extends ClusterCommand {
     }
   }
 
-  private BookState readState(Grid grid, StoredBook stored, boolean runsUpdates) {
+  private void copyState(Grid grid, StoredBook stored, Book book, boolean runsUpdates) {
     BookState state = stored.getState();
     if (stored.limit != null && OrderHistory.mayHaveOrders(grid, stored.id, stored.limit)) {
       state = state.withPastOrders();
     }
     if (StoredBooks.isBeingImported(grid, stored)) {
       importedBooks.add(stored.id);
-      return state.withHalt();
+      state = state.withHalt();
+    } else if (runsUpdates) {
+      awaitChecks(MAX_PENDING_CHECK_COUNT - 1);
+      pendingChecks.add(new BookCheck(book, StoredBooks.isUnreconciledAsync(grid, stored)));
     }
-    if (runsUpdates && StoredBooks.isUnreconciled(grid, stored)) {
-      unreconciledBooks.add(stored.id);
-      return state.withMissingReports();
+    book.setState(state);
+  }
+
+  private void awaitChecks(int maxRemainingCount) {
+    while (pendingChecks.size() > maxRemainingCount) {
+      BookCheck check = pendingChecks.removeFirst();
+      if (check.isUnreconciled().join()) {
+        Book book = check.book();
+        unreconciledBooks.add(book.getId());
+        book.setState(Objects.requireNonNull(book.getState()).withMissingReports());
+      }
     }
-    return state;
   }
 
   private Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
@@ -161,7 +181,7 @@ public final class ExportCommand extends ClusterCommand {
       book.setLimit(stored.limit.limit());
     }
     book.setOtherLimits(stored.hasOtherLimits);
-    book.setState(readState(grid, stored, clock != null));
+    copyState(grid, stored, book, clock != null);
     stored.positionsByInstrument.forEachLong((instrument, position) -> {
       PositionTerms terms =
           clock != null && Firm.hasTerms(instrument)

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -146,13 +147,20 @@ final class StoredBooks {
    * Neither the end of a lease nor an accepted loss writes a row, so it asks the book's primary.
    */
   static boolean isUnreconciled(Grid grid, StoredBook book) {
+    return isUnreconciledAsync(grid, book).join();
+  }
+
+  static CompletableFuture<Boolean> isUnreconciledAsync(Grid grid, StoredBook book) {
     // An upgraded book awaits only a confirmation, unless it also has a source.
     if (book.limit == null
         || (book.limit.stage() != BookLimit.Stage.CURRENT && !book.limit.hasSources())) {
-      return false;
+      return CompletableFuture.completedFuture(false);
     }
-    RiskResult result = grid.update(RiskModel.CHECK_BOOK, book.id, new AmountArguments(0)).value();
-    return result == null || result.status() == RiskStatus.UNRECONCILED;
+    return grid.updateAsync(RiskModel.CHECK_BOOK, book.id, new AmountArguments(0))
+        .thenApply(check -> {
+          RiskResult result = check.value();
+          return result == null || result.status() == RiskStatus.UNRECONCILED;
+        });
   }
 
   /** Returns whether an import has suspended the book, which may then have half of a file. */

@@ -66,6 +66,7 @@ class ArrivalOrderTest {
           MILLISECONDS_WITH_OVERLAP,    own a 90; fill a 90; amend 0 10; import 3; amend 0 0
           MILLISECONDS_WITHOUT_OVERLAP, own a 90; fill a 90; amend 0 10; cancel a; import 4; import 3; amend 0 0
           WHOLE_SECONDS,                own a 100; fill a 90; amend 0 8; amend 0 80
+          WHOLE_SECONDS,                foreign a 90; fill a 90; amend 0 8; amend 0 80
           MILLISECONDS_WITH_OVERLAP,    foreign a 10; fill a 5; cancel a; foreign a 90
           MILLISECONDS_WITH_OVERLAP,    own a 5; fill a 5; foreign a 90
           WHOLE_SECONDS,                own a 50; fill a 50; foreign a 50; fill a 20

@@ -256,6 +256,53 @@ final class CutoffAndStatementTest {
   }
 
   @Test
+  void fileKeepsReplacedOrderApartFromOrderWithItsFirstClientId() throws IOException {
+    venue.suspendBook(1);
+    reportReplacedOrder(10);
+    venue.suspendBook(1);
+    String rows =
+        STATEMENT + "order,1,7,buy,10,10,O1,m2,0\norder,1,7,buy,80,10,O2,m1,0\ncount,,,,2";
+    runOnFile("reconcile", rows, "--source=V", "--as-of=now").assertMatches(0);
+    cluster.runCommand("get", 1, 7).assertMatches(0, "open_buys=900.0000");
+  }
+
+  @Test
+  void fileDoesNotReviveReplacedOrderThatHasEndedSince() throws Exception {
+    venue.suspendBook(1);
+    reportReplacedOrder(10);
+    Instant fileTime = Instant.now();
+    Thread.sleep(5); // The order ends in a later millisecond.
+    reportReplacedOrder(0);
+    String rows = STATEMENT + "order,1,7,buy,10,10,O1,m2,0\ncount,,,,1";
+    runOnFile("reconcile", rows, "--source=V", "--as-of=" + fileTime).assertMatches(0);
+    cluster.runCommand("get", 1, 7).assertMatches(0, "open_buys=0.0000");
+  }
+
+  @Test
+  void refusesExecutionIdThatSpreadsheetHasRewritten() throws IOException {
+    String row = "trade,1,7,buy,20,10,O1,a,,7.10025E+11,8 Jan 2027," + Instant.now();
+    runOnFile("reconcile", STATEMENT + row + "\ncount,,,,1", "--source=V", "--as-of=now")
+        .assertMatches(2, "is a spreadsheet's number");
+  }
+
+  @Test
+  void ordersOfSourceWithLongerNameDoNotKeepSourceFromRetiring() {
+    assertEquals(RiskStatus.APPLIED, reserveOrder("V/SUB/a", 10));
+    venue.suspendBook(1);
+    new Reconciler(grid, OperatedCluster.MODEL, "V/SUB")
+        .applyPastStatement(
+            1,
+            System.currentTimeMillis(),
+            List.of(
+                OrderReport.builder(ReportType.STATUS, 7, true)
+                    .setOrder("V/SUB/a")
+                    .setTotals(0, 10)
+                    .build()),
+            List.of());
+    cluster.runCommand("reconcile", "--retire=V", "--book=1").assertMatches(0);
+  }
+
+  @Test
   void confirmationResumesUpgradedBookAndCountsItsExposure() {
     grid.put(
             BookLimit.TABLE,
@@ -297,6 +344,18 @@ final class CutoffAndStatementTest {
             RiskModel.RESERVE_ORDER, 1, new OrderArguments(7, quantity, 10_0000, orderId))
         .value()
         .status();
+  }
+
+  /** Reports the order whose client id has changed from m1 to m2. */
+  private void reportReplacedOrder(long leavesQuantity) {
+    venue.applyReport(
+        1,
+        OrderReport.builder(ReportType.STATUS, 7, true)
+            .setOrder("V/m1")
+            .setVenueOrderId("O1")
+            .setClientOrderId("m2")
+            .setTotals(0, leavesQuantity)
+            .build());
   }
 
   private void reportTrade(long instrument, long quantity, int offsetMs) {

@@ -1,0 +1,13 @@
+# Bug O27: a statement could have only some of the amendments of a spread's legs
+
+**Found by.** The project's own reading; independent, model-run testing listed it as open.
+
+**Symptom.** The book resumed with one leg busted.
+
+**Cause.** Nothing said that the venue had finished amending.
+
+**Fix.** Partly. A statement that brings an unknown amendment of the last 60 s is stale, so another follows it.
+
+**Cost.** One statement.
+
+**Test.** `StatementCheckTest.statementBetweenAmendmentsOfLegsResumesNothing`.

@@ -217,7 +217,10 @@ final class AllowanceHolder {
         balance.observeMarkEpoch(totals.controls.getLong(BookControls.MARK_EPOCH));
         allowanceRise = totals.controls.getDouble(BookControls.ALLOWANCE_RISE);
         // What it holds counts against closing orders, because it may cover unrecorded ones.
-        bookHeadroom = check.isReduceOnly(totals) ? 0 : totals.computeHeadroom();
+        bookHeadroom =
+            check.isReduceOnly(totals) || UnmarkedPositions.hasPositions(totals.controls)
+                ? 0
+                : totals.computeHeadroom();
         long recentAmount =
             Math.min(maxAmount / DEMAND_INTERVAL_COUNT, balance.takeDemandedAmount());
         demandAmount =

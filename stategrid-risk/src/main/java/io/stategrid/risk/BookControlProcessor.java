@@ -141,7 +141,9 @@ final class BookControlProcessor {
             stored.allowanceRise(),
             stored.epochRise(),
             Math.max(stored.listingVersion(), isListing ? change.detachVersion() : 0),
-            isDetaching || (stored.isDetached() && !isListing));
+            isDetaching || (stored.isDetached() && !isListing),
+            stored.unmarkedPositionCount(),
+            stored.coversExposure());
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;
     }

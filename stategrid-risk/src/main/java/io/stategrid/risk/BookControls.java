@@ -11,7 +11,7 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 
 /**
- * A book's limits other than the net one. Fills neither read nor write the row.
+ * A book's limits other than the net one. Fills at a mark neither read nor write the row.
  *
  * @param needsVerification whether the hierarchy may list the book, so that only an {@link
  *     OrderChecker} may reserve in it
@@ -27,6 +27,9 @@ import io.stategrid.Table;
  * @param epochRise the largest since the current epoch's start
  * @param listingVersion the highest {@link FirmGuard#detachVersion} at which a listing has begun
  * @param isDetached whether an operator has exempted the book from the firm's limits
+ * @param unmarkedPositionCount the number of {@link UnmarkedPositions}
+ * @param coversExposure whether the book has had an import or a priced trade, so that {@link
+ *     RiskModel#RESERVE} counts its exposure even without an order
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
@@ -43,7 +46,9 @@ record BookControls(
     double allowanceRise,
     double epochRise,
     long listingVersion,
-    boolean isDetached) {
+    boolean isDetached,
+    long unmarkedPositionCount,
+    boolean coversExposure) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -53,7 +58,7 @@ record BookControls(
 
   static final BookControls NONE =
       new BookControls(
-          NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0, 0, false);
+          NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, false);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -74,6 +79,10 @@ record BookControls(
   static final DoubleField<BookControls> ALLOWANCE_RISE =
       TABLE.getSchema().getDoubleField("allowanceRise");
   static final DoubleField<BookControls> EPOCH_RISE = TABLE.getSchema().getDoubleField("epochRise");
+  static final LongField<BookControls> UNMARKED_COUNT =
+      TABLE.getSchema().getLongField("unmarkedPositionCount");
+  static final BooleanField<BookControls> COVERS_EXPOSURE =
+      TABLE.getSchema().getBooleanField("coversExposure");
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");
@@ -87,6 +96,14 @@ record BookControls(
 
   static Row<BookControls> getRow(ProcessorContext context) {
     return context.getRow(TABLE, KEY);
+  }
+
+  static Row<BookControls> getOrCreateRow(ProcessorContext context) {
+    Row<BookControls> row = getRow(context);
+    if (!row.exists()) {
+      row.set(NONE);
+    }
+    return row;
   }
 
   /** Returns {@link LimitChange#NO_LIMIT} for an absent row. */

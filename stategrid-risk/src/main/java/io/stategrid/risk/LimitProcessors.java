@@ -133,21 +133,29 @@ final class LimitProcessors {
     return amount;
   }
 
-  /** An amount has no side, so in a book with orders it must fit on both. */
+  /** Ends the use of the book's limit as a plain counter. */
+  static void coverExposure(ProcessorContext context) {
+    if (!BookControls.getRow(context).getBoolean(BookControls.COVERS_EXPOSURE)) {
+      BookControls.getOrCreateRow(context).setBoolean(BookControls.COVERS_EXPOSURE, true);
+    }
+  }
+
+  /** An amount has no side, so unless the limit is a plain counter, it must fit on both. */
   private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit) {
     Row<BookControls> controls = BookControls.getRow(context);
     RiskStatus status = checkControls(context, controls, limit);
     if (status != RiskStatus.APPLIED) {
       return status;
     }
-    boolean hasOrders = limit.getBoolean(BookLimit.HAS_ORDERS);
+    boolean coversExposure =
+        limit.getBoolean(BookLimit.HAS_ORDERS) || controls.getBoolean(BookControls.COVERS_EXPOSURE);
     if (getUsedAmount(limit) > limit.getLong(BookLimit.LIMIT)) {
       return RiskStatus.LIMIT_EXCEEDED;
     }
-    if ((hasOrders || limit.getEnum(BookLimit.STAGE) == BookLimit.Stage.ORDERS_UNKNOWN)
+    if ((coversExposure || limit.getEnum(BookLimit.STAGE) == BookLimit.Stage.ORDERS_UNKNOWN)
         && !(isWithinLimit(context, limit, controls, 1)
             && isWithinLimit(context, limit, controls, -1))) {
-      return hasOrders ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
+      return coversExposure ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
     }
     return RiskStatus.APPLIED;
   }

@@ -301,6 +301,7 @@ final class LocalCheck {
             || rows.totals.controls.getBoolean(BookControls.HAS_HALTS);
     return isReduceOnly
             || !fitsParents
+            || UnmarkedPositions.hasPositions(rows.totals.controls)
             || rows.totals.computeHeadroom() < 0
             || rows.head.getLong(HierarchyRows.LOSS_EPOCH) != owner.lossEpoch()
             || grid.getLossEpoch() != owner.lossEpoch()

@@ -10,7 +10,7 @@ package io.stategrid.risk;
  * @param closing whether the order, with its side's open orders, at most closes its position
  * @param reducing whether it is closing, and no allowance of the book can have unrecorded orders
  * @param needsVerification {@link BookControls#needsVerification} at the reservation
- * @param instrument that of an exceeded position limit
+ * @param instrument that of an exceeded position limit, or of a position without a mark
  */
 record OrderCheck(
     RiskStatus status,
@@ -30,6 +30,12 @@ record OrderCheck(
 
   static OrderCheck createRefusal(RiskStatus status, long value, long limit) {
     return new OrderCheck(status, value, limit, 0, false, false, false, 0, 0);
+  }
+
+  /** {@code instrument} is one of {@code positionCount} {@link UnmarkedPositions}. */
+  static OrderCheck createMarkRefusal(long instrument, long positionCount) {
+    return new OrderCheck(
+        RiskStatus.NO_VALID_MARK, positionCount, 0, 0, false, false, false, 0, instrument);
   }
 
   static OrderCheck createPositionRefusal(long instrument, long quantity, long maxQuantity) {

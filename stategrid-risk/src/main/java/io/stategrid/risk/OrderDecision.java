@@ -36,6 +36,11 @@ public record OrderDecision(RiskStatus status, RiskScope scope, String detail) {
           case PRICE_OUTSIDE_COLLAR ->
               "the price is basisPoints=%d from the mark, beyond collar=%d".formatted(value, limit);
           case ALLOWANCE_UNCONFIRMED -> UNCONFIRMED_DETAIL;
+          case NO_VALID_MARK ->
+              value == 0
+                  ? ""
+                  : "the book holds instrument=%d without a mark, of positionCount=%d such"
+                      .formatted(check.instrument(), value);
           default -> "";
         };
     return new OrderDecision(status, scope, detail);

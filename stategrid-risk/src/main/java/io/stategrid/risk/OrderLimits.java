@@ -157,6 +157,13 @@ final class OrderLimits {
     if (refusal != null) {
       return refusal;
     }
+    if (!isReducing && UnmarkedPositions.hasPositions(controls)) {
+      return isClosing
+          ? createRefusal(RiskStatus.ALLOWANCE_UNCONFIRMED)
+          : OrderCheck.createMarkRefusal(
+              UnmarkedPositions.findInstrument(context),
+              controls.getLong(BookControls.UNMARKED_COUNT));
+    }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     return compareWorstCases(
         new OrderCheck(

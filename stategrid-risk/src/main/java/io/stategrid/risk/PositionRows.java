@@ -21,6 +21,7 @@ final class PositionRows {
       position.setBoolean(Position.MARK_ONLY, true);
     }
     long oldPrice = position.getLong(Position.MARK_PRICE);
+    boolean lackedMark = UnmarkedPositions.lacksMark(position);
     long markPrice = Marks.recordMark(context, position, price, true);
     writePosition(
         context,
@@ -30,6 +31,9 @@ final class PositionRows {
         position.getLong(Position.QUANTITY),
         markPrice,
         sequence);
+    if (lackedMark) {
+      UnmarkedPositions.followPosition(context, position, false);
+    }
     if (markPrice != oldPrice) {
       OpenAmounts.revalueOrders(context, position, limit, sequence);
     }
@@ -107,11 +111,17 @@ final class PositionRows {
         markPrice,
         sequence);
     position.setBoolean(Position.MARK_ONLY, false);
+    if (UnmarkedPositions.lacksMark(position)) {
+      UnmarkedPositions.followPosition(context, position, true);
+    }
     // With the time, two clusters that have booked equal quantities differ.
     long fillChecksum =
         RiskModel.computeChecksum(
             position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
     position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
+    if (price != 0 && !limit.getBoolean(BookLimit.HAS_ORDERS)) {
+      LimitProcessors.coverExposure(context);
+    }
     if (exposure.getBoolean(BookExposure.UNTRADED)) {
       recordFirstTrade(context, exposure);
     }
@@ -126,6 +136,7 @@ final class PositionRows {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long oldPrice = position.getLong(Position.MARK_PRICE);
     boolean isNew = !position.exists();
+    boolean lackedMark = !isNew && UnmarkedPositions.lacksMark(position);
     boolean isTick = oldPrice == price && Marks.hasValidTick(context, position, limit);
     long markPrice = Marks.recordMark(context, position, price, isTick);
     if (isNew || markPrice != oldPrice || position.getLong(Position.QUANTITY) != quantity) {
@@ -140,6 +151,9 @@ final class PositionRows {
     }
     position.setBoolean(Position.MARK_ONLY, false);
     position.setLong(Position.MARK_TIME, 0);
+    if (lackedMark) {
+      UnmarkedPositions.followPosition(context, position, false);
+    }
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 
@@ -157,6 +171,9 @@ final class PositionRows {
         position.getLong(Position.MARK_PRICE),
         sequence);
     position.setBoolean(Position.MARK_ONLY, false);
+    if (UnmarkedPositions.lacksMark(position)) {
+      UnmarkedPositions.followPosition(context, position, false);
+    }
     OpenAmounts.revalueOrders(context, position, limit, sequence);
   }
 

@@ -52,9 +52,9 @@ public final class RiskModel {
 
   /**
    * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the book is
-   * halted or would exceed its limit. In a book that has had an order, that includes the exposure
-   * and the open orders. A release is rejected if it exceeds the counter. Only a call with an
-   * {@link AmountArguments#updateId} is safe to repeat.
+   * halted or would exceed its limit. In a book that has had an order, a trade or an import, that
+   * includes the exposure and the open orders. A release is rejected if it exceeds the counter.
+   * Only a call with an {@link AmountArguments#updateId} is safe to repeat.
    */
   public static final Processor<AmountArguments, RiskResult> RESERVE =
       Processor.of(
@@ -301,6 +301,7 @@ public final class RiskModel {
             Allowance.TABLE,
             Allowance.TOMBSTONE_TABLE,
             MarkRises.TABLE,
+            UnmarkedPositions.TABLE,
             HaltSet.TABLE,
             FirmGuard.TABLE,
             HierarchyRows.HEAD_TABLE,

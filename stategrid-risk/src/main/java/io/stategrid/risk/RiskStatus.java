@@ -65,12 +65,14 @@ public enum RiskStatus {
   STALE_COPY,
   /**
    * Only the book's owner can decide: a halt is reduce-only, a limit is exceeded, the instrument
-   * has a position limit, or the order id is not 1 to 200 printable ASCII characters.
+   * has a position limit, the order has legs or a huge quantity, or the order id is not 1 to 200
+   * printable ASCII characters.
    */
   OWNER_REQUIRED,
   /**
-   * A reduce-only halt or a new position limit depends on orders that an allowance may not have
-   * recorded. It lasts until the allowance's holder reports, or until its release.
+   * A reduce-only halt, an exceeded gross limit or a new position limit depends on orders that an
+   * allowance may not have recorded. It lasts until the allowance's holder reports, or until its
+   * release.
    */
   ALLOWANCE_UNCONFIRMED,
   /** The book lacks the report with the previous {@link OrderReport#number}. Submit that first. */

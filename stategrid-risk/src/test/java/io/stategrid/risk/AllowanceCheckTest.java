@@ -154,6 +154,16 @@ class AllowanceCheckTest {
   }
 
   @Test
+  void positionWithoutAnyMarkStopsAllowance() {
+    openAllowance();
+    TradeArguments trade = new TradeArguments(8, 1, 1, "e", "");
+    grid.update(BookFixture.MODEL.getTradeProcessor(), 1, trade).getValueOrThrow();
+    assertEquals(OWNER_REQUIRED, tryReserve());
+    grid.update(RiskModel.MARK, 1, new MarkArguments(8, 1, 1)).getValueOrThrow();
+    assertEquals(APPLIED, tryReserve());
+  }
+
+  @Test
   void unlimitedAllowancesLeaveDeskUsable() {
     List<Long> books = LongStream.rangeClosed(3, 19).boxed().toList();
     addBooks(books);

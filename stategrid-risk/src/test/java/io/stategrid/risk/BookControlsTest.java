@@ -273,6 +273,40 @@ class BookControlsTest extends BookFixture {
         OrderDecision.fromCheck(check, SCOPE).detail());
   }
 
+  @Test
+  void positionWithoutAnyMarkAdmitsOnlyClosingOrders() {
+    applyTrade("1", "", 10, 1);
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 5, 2, "2", ""));
+    OrderCheck check =
+        book.update(CheckedOrders.RESERVE, new CheckedOrders.Request(INSTRUMENT, 1, 1, "a", 1, ""));
+    assertEquals(
+        new OrderDecision(
+            RiskStatus.NO_VALID_MARK,
+            SCOPE,
+            "the book holds instrument=8 without a mark, of positionCount=1 such"),
+        OrderDecision.fromCheck(check, SCOPE));
+    assertEquals(APPLIED, reserveOrder("closing", -10, 1));
+    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 0, 1));
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder("a", 1, 1));
+    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 100, 2));
+    assertEquals(LIMIT_EXCEEDED, reserveOrder("a", 491, 1));
+    assertEquals(APPLIED, reserveOrder("a", 490, 1));
+  }
+
+  @Test
+  void flatOrImportedPositionNeedsNoTick() {
+    TradeArguments trade = new TradeArguments(OTHER_INSTRUMENT, 5, 2, "1", "");
+    updateBook(MODEL.getTradeProcessor(), trade);
+    updateBook(MODEL.getBustProcessor(), trade);
+    assertEquals(APPLIED, reserveOrder("a", 1, 1));
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(OTHER_INSTRUMENT, 5, 2, "2", ""));
+    PositionBatch batch = new PositionBatch(0);
+    batch.addPosition(OTHER_INSTRUMENT, 5, 2);
+    batch.addPosition(9, 5, 0);
+    book.update(RiskModel.RELOAD_POSITIONS, batch.takeArguments());
+    assertEquals(APPLIED, reserveOrder("b", 1, 1));
+  }
+
   private RiskStatus checkOrder(String orderId) {
     return updateBook(RiskModel.CHECK_ORDER, new IdArguments(orderId));
   }

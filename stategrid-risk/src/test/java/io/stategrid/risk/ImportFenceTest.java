@@ -33,6 +33,13 @@ class ImportFenceTest extends BookFixture {
   }
 
   @Test
+  void amountMustFitBesideImportedPositions() {
+    claimBook(1, 0);
+    applyLoad("D", 1, createMarkLoad(900));
+    assertHeadroom(100);
+  }
+
+  @Test
   void expiredClaimLoadsNothing() {
     claimBook(1, 0);
     book.advanceTime(Duration.ofDays(8));

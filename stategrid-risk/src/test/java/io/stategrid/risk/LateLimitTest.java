@@ -48,6 +48,7 @@ class LateLimitTest extends BookFixture {
   void amountCountsExposureOfEarlierOrder(boolean isUpgraded, int dayCount, RiskStatus expected) {
     applyTrade("x", "a", 90, 10);
     if (isUpgraded) {
+      book.putRecord(BookControls.TABLE, BookControls.KEY, null);
       book.putRecord(BookValuation.TABLE, BookValuation.KEY, null);
     }
     assertEquals(UNKNOWN_BOOK, reserveAmount(1));
@@ -58,18 +59,20 @@ class LateLimitTest extends BookFixture {
   }
 
   @Test
-  void amountIgnoresExposureWithoutOrder() {
+  void amountCountsExposureOfTradeWithoutOrder() {
     applyTrade("x", "", 80, 10);
     closeOrder("a");
     book.advanceTime(Duration.ofDays(8));
     createBook();
-    assertHeadroom(LIMIT);
+    applyMark(10, 1);
+    assertHeadroom(LIMIT - 800);
   }
 
   @Test
-  void amountIgnoresExposureIfDeletedLimitIsCreatedAgain() {
+  void amountIgnoresExposureOfFillsIfDeletedLimitIsCreatedAgain() {
     createBook();
-    applyTrade("x", "", 90, 10);
+    applyMark(10, 1);
+    updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 90, 1));
     book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);
     createBook();
     assertHeadroom(LIMIT);

@@ -74,7 +74,7 @@ class OrderRulePropertyTest {
             .getValueOrThrow());
     publishRate(new BigDecimal("1.083412345678"));
     for (Book book : model.books) {
-      Map.of(SHARE, 100_0000L, SPREAD, 2_0000L, FUTURE, 40_00L, TOKEN, 1000L)
+      Map.of(SHARE, 100_0000L, SPREAD, 2_0000L, FUTURE, 40_00L, TOKEN, 20L)
           .forEach((instrument, price) -> publishMark(book, instrument, price));
       Statement statement = new Statement(getWallTimeMs(), List.of(), List.of());
       long key = book.id.id();
@@ -164,10 +164,19 @@ class OrderRulePropertyTest {
     order.id = (isSpread ? SOURCE + "/" : "o") + idCount++;
     order.instrument = isSpread ? SPREAD : chooseItem(OUTRIGHTS);
     long position = book.quantities.getOrDefault(order.instrument, 0L);
-    boolean isNearlyClosing = position != 0 && random.nextInt(3) == 0;
+    long unreservedQuantity =
+        Math.abs(position)
+            - book.orders.stream()
+                .filter(other -> other.holder == null && other.instrument.equals(order.instrument))
+                .filter(other -> other.side == -Long.signum(position))
+                .mapToLong(Order::getHeldQuantity)
+                .sum();
+    boolean isNearlyClosing = unreservedQuantity > 0 && random.nextBoolean();
     order.side = isNearlyClosing ? -Long.signum(position) : random.nextBoolean() ? 1 : -1;
     order.leavesQuantity =
-        isNearlyClosing ? Math.abs(position) + random.nextInt(2) : chooseQuantity(order.instrument);
+        isNearlyClosing
+            ? unreservedQuantity + random.nextInt(3) / 2
+            : chooseQuantity(order.instrument);
     order.limitPrice = choosePrice(book.marks.get(order.instrument));
     order.reservedPrice = Math.abs(order.limitPrice);
     raiseToMark(book, order);
@@ -401,6 +410,9 @@ class OrderRulePropertyTest {
         book.orders.remove(order);
       }
     }
+    for (int count = 0; count < 3; count++) {
+      reserveOrder(book);
+    }
     if (random.nextInt(3) == 0) {
       holder.close();
       deadHolders.add(holder);
@@ -522,7 +534,7 @@ class OrderRulePropertyTest {
   }
 
   private OrderArguments createTokenOrder(long quantity) {
-    return new OrderArguments(TOKEN.id(), quantity, 1000, "o" + idCount++, true);
+    return new OrderArguments(TOKEN.id(), quantity, 20, "o" + idCount++, true);
   }
 
   /** Half of the token's orders are a large part of the range of a long. */

@@ -11,6 +11,6 @@ and the second leg left the desk at 3,005,000.
 price levels, so every sum includes them, and a tick revalues them. See [spread-legs.md](../decisions/spread-legs.md).
 
 **Cost.** One lookup of an absent row for each write of an order. Between the legs, the first one counts in full on its own side, as before. The legs of an order that the book has
-never seen are not held: they are unreserved trades.
+never seen are held until a statement if an allowance may have accepted it. Otherwise they are unreserved trades.
 
 **Test.** `SpreadOrderTest.undeclaredLegFreesNoHeadroomWhileOtherLegIsMissing`, `bustOfOneLegFreesNoHeadroomUntilStatement` and `statementSettlesBustOfLegAfterLiveReportOfOrder`; `OrderRulePropertyTest`.

@@ -27,6 +27,8 @@ What the levels contain is stored in a row of its own, so a report that restarts
 
 Legs that precede their summary count twice until it arrives. That errs on the safe side, and needs no knowledge of the venue's order of reports.
 
+Declared legs also decide when a trade is complete. Without them, a leg whose report has no total counted as complete after the first of its executions.
+
 ## The halt
 
 It is decided when a trade is complete. After one leg of a calendar spread, the book is past almost any net limit, and a roll is past its gross limit if the opening leg comes first.

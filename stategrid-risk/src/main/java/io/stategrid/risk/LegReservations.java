@@ -17,12 +17,12 @@ import java.util.Set;
  */
 final class LegReservations {
   /**
-   * The legs of one open order, whose id is the row key. Each component is a list of {@link
-   * OrderLeg}s.
+   * The legs of one order, whose id is the row key. Each component is a list of {@link OrderLeg}s.
    *
    * @param reserved what the book's price levels contain
    * @param traded what has been booked since no leg was last missing
-   * @param amended the busts and corrections that no statement has settled
+   * @param amended the busts, corrections and legs of an unrecorded order that no statement has
+   *     settled
    */
   record Legs(String reserved, String traded, String amended) {}
 
@@ -33,8 +33,13 @@ final class LegReservations {
 
   private LegReservations() {}
 
-  /** Records the signed {@code quantity} that a leg's report has booked. */
-  static void addBooking(ProcessorContext context, OrderReport report, long quantity) {
+  /**
+   * Records the signed {@code quantity} that a leg's report has booked.
+   *
+   * @param needsStatement whether no report can show that the other legs have followed
+   */
+  static void addBooking(
+      ProcessorContext context, OrderReport report, long quantity, boolean needsStatement) {
     if (quantity == 0) {
       return;
     }
@@ -42,13 +47,12 @@ final class LegReservations {
     Legs legs = row.get();
     OrderLeg leg = new OrderLeg(report.instrument(), quantity);
     row.set(
-        report.isAmendment()
+        needsStatement
             ? new Legs(legs.reserved(), legs.traded(), addLeg(legs.amended(), leg))
             : new Legs(legs.reserved(), addLeg(legs.traded(), leg), legs.amended()));
   }
 
-  /** Returns whether the order must stay open for a statement. */
-  static boolean hasAmendments(Row<Legs> row) {
+  private static boolean hasAmendments(Row<Legs> row) {
     return row.exists() && !row.get().amended().isEmpty();
   }
 

@@ -89,6 +89,7 @@ final class OrderProcessors {
     Row<OrderState> order = OrderRows.getState(context, orderId);
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
     SpreadLegs.releaseSummaries(context, orderId, order);
+    LegReservations.clearAmendments(context, orderId);
     finishOrderUpdate(context, orderId, order, result);
   }
 

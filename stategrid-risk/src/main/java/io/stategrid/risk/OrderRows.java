@@ -108,7 +108,7 @@ final class OrderRows {
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
     boolean isUnreconciled = missingQuantity != 0 || order.getBoolean(OrderState.LEGS_OVERDUE);
     Row<LegReservations.Legs> legs = context.getRow(LegReservations.TABLE, orderId);
-    boolean isOpen = reservedQuantity != 0 || isUnreconciled || LegReservations.hasAmendments(legs);
+    boolean isOpen = reservedQuantity != 0 || isUnreconciled;
     if (order.getLong(OrderState.FIRST_SEQUENCE) == 0 && order.getInt(SIDE) != 0) {
       order.setLong(
           OrderState.FIRST_SEQUENCE,

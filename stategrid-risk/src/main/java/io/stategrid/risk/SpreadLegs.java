@@ -66,14 +66,18 @@ final class SpreadLegs {
    */
   static void addReport(
       ProcessorContext context, Row<OrderState> order, OrderReport report, long quantityChange) {
-    if (!(report.leg() || report.isSummary()) || order.getInt(OrderState.SIDE) == 0) {
+    boolean isKnown = order.getInt(OrderState.SIDE) != 0;
+    if (report.leg() && (isKnown || OrderRecord.mayAwaitRecord(context, order))) {
+      LegReservations.addBooking(context, report, quantityChange, report.isAmendment() || !isKnown);
+    }
+    if (!(report.leg() || report.isSummary()) || !isKnown) {
       return;
     }
-    if (report.leg()) {
-      LegReservations.addBooking(context, report, quantityChange);
-    }
+    List<OrderLeg> declaredLegs = OrderLeg.parseLegs(order.getString(OrderState.LEGS));
     Row<Spread> row = context.getRow(TABLE, report.orderId());
-    row.setInt(LEG_COUNT, Math.max(row.getInt(LEG_COUNT), report.legCount()));
+    row.setInt(
+        LEG_COUNT,
+        Math.max(row.getInt(LEG_COUNT), Math.max(report.legCount(), declaredLegs.size())));
     if (report.type() != ReportType.TRADE) {
       return;
     }
@@ -83,7 +87,8 @@ final class SpreadLegs {
     if (isRecent(context, report)) {
       row.setLong(BOOKING_TIME_MS, context.getWallTimeMs());
     }
-    int missingCount = storeTrade(row, row.get(), report);
+    int missingCount =
+        storeTrade(row, row.get(), report, getOrderQuantity(order, declaredLegs, report));
     long quantity =
         Math.addExact(
             order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : report.tradeQuantity());
@@ -153,13 +158,32 @@ final class SpreadLegs {
     }
   }
 
+  /**
+   * Returns the total quantity of the report's leg or spread, or 0. Declared legs give the ratios
+   * that a venue may omit.
+   */
+  private static long getOrderQuantity(
+      Row<OrderState> order, List<OrderLeg> declaredLegs, OrderReport report) {
+    if (declaredLegs.isEmpty()) {
+      return report.orderQuantity();
+    }
+    OrderLeg reported = new OrderLeg(report.instrument(), report.getSide());
+    return report.leg()
+        ? declaredLegs.stream()
+            .filter(reported::hasSameSide)
+            .mapToLong(leg -> Math.abs(leg.quantity()))
+            .sum()
+        : order.getLong(OrderState.DECLARED_QUANTITY);
+  }
+
   /** Returns the number of incomplete legs. */
-  private static int storeTrade(Row<Spread> row, Spread spread, OrderReport trade) {
+  private static int storeTrade(
+      Row<Spread> row, Spread spread, OrderReport trade, long totalQuantity) {
     Map<LegKey, Leg> legs = decodeLegs(spread.legs());
     if (trade.leg()) {
       legs.merge(
           new LegKey(trade.instrument(), trade.buy()),
-          new Leg(1, trade.tradeQuantity(), trade.orderQuantity()),
+          new Leg(1, trade.tradeQuantity(), totalQuantity),
           (stored, added) ->
               new Leg(
                   stored.reportCount() + 1,
@@ -169,7 +193,7 @@ final class SpreadLegs {
     int summaryCount = spread.summaryCount() + (trade.leg() ? 0 : 1);
     long quantity =
         Math.addExact(spread.summaryQuantity(), trade.leg() ? 0 : trade.tradeQuantity());
-    long orderQuantity = trade.leg() ? spread.orderQuantity() : trade.orderQuantity();
+    long orderQuantity = trade.leg() ? spread.orderQuantity() : totalQuantity;
     int legCount = Math.max(OrderReport.MIN_LEG_COUNT, spread.legCount());
     int missingCount = Math.max(legCount, legs.size());
     for (Leg leg : legs.values()) {

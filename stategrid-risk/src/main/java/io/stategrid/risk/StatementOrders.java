@@ -13,7 +13,6 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -146,13 +145,14 @@ final class StatementOrders {
         id -> StringKeys.isGatewayId(id) && BookSources.findOwner(names, id).isEmpty());
     if (!sourceName.isEmpty()) {
       Row<BookSource> source = context.getRow(BookSource.TABLE, sourceName);
-      Set<String> amendedIds = LegReservations.listAmendedOrders(context);
+      LegReservations.listAmendedOrders(context).stream()
+          .filter(id -> BookSources.findOwner(names, id).equals(sourceName))
+          .forEach(orderIds::add);
       context.forEachRow(
           OrderState.OPEN_TABLE,
           order -> {
             if ((!isCurrent(source, order)
                     || hasAcceptableDifference(order)
-                    || amendedIds.contains(order.getStringKey())
                     || hasOmittedReplacement(source, order)
                     || isAmbiguous(source, order))
                 && BookSources.findOwner(names, order.getStringKey()).equals(sourceName)) {

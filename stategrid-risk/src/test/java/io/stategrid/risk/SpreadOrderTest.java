@@ -82,6 +82,32 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void declaredLegIsCompleteOnlyWithItsShare() {
+    reserveSpread(40);
+    applySummary("1", 40, 0);
+    applyReport(createLeg(SELL_LEG, "1", 40).toBuilder().setLeg(0).build());
+    applyReport(createLeg(BUY_LEG, "1", 10).toBuilder().setLeg(0).build());
+    assertWorstCases(80, 290, 880);
+    applyReport(createLeg(BUY_LEG, "2", 30).toBuilder().setLeg(0).build());
+    assertWorstCases(40, -40, 840);
+    assertEquals(APPLIED, reserveAmount(1));
+  }
+
+  @Test
+  void legOfUnrecordedOrderFreesNoHeadroomUntilStatement() {
+    book.update(
+        BookControlProcessor.CHANGE_BOOK,
+        new BookControlProcessor.Arguments(BookControlProcessor.Verification.REQUIRED));
+    book.update(AllowanceProcessors.REPORT, new AllowanceBalance(1, SOURCE).createReport(40));
+    OrderReport sale = createLeg(SELL_LEG, "1", 40);
+    applyReport(sale);
+    assertWorstCases(40, 440, 440);
+    reconcileBook(sale, createLeg(BUY_LEG, "1", 40));
+    assertWorstCases(80, 0, 880);
+    assertNull(book.getRecord(LegReservations.TABLE, ORDER_ID));
+  }
+
+  @Test
   void replacementScalesDeclaredLegs() {
     reserveSpread(40);
     assertEquals(LIMIT_EXCEEDED, replaceSpread(84));

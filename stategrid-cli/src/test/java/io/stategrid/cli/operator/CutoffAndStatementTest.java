@@ -3,6 +3,7 @@ package io.stategrid.cli.operator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
+import io.stategrid.Outcome;
 import io.stategrid.Table;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
@@ -12,6 +13,7 @@ import io.stategrid.risk.HaltArguments;
 import io.stategrid.risk.MarkAgeArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
@@ -321,6 +323,9 @@ final class CutoffAndStatementTest {
   @Test
   void confirmationKeepsHeadroomOfUpgradedBookWithoutOrders() {
     record Valuation(int oldestMarkSeconds, boolean outdated) {}
+    OrderChecker.TABLES.stream()
+        .filter(table -> table.getName().equals("risk.book_controls"))
+        .forEach(table -> assertEquals(Outcome.APPLIED, grid.delete(table, 1, 0).outcome()));
     grid.put(
             Table.ofReplicasOnly("risk.book_valuations", Valuation.class),
             1,

@@ -13,6 +13,6 @@ A named instrument with a trade's price is exempt, because its terms value it. S
 **Not changed:** a position whose mark has expired or is 0 counts at its last mark, and stops only its own instrument. To refuse there, a book would need the oldest mark among its positions, and every tick would have
 to maintain that. One bond without a feed would then stop its whole book 12 hours after each import. Not built. `RESERVE`, and the other books of a desk, also continue beside a position without a mark.
 
-**Cost.** One fill in an instrument that the feed does not publish stops the book until someone sends a mark. The refusal names the instrument. Positions that release 0.4 has opened count from their next trade.
+**Cost.** One fill in an instrument that the feed does not publish stops the book until someone sends a mark. The refusal names the instrument. A position that an earlier release has priced is not counted: release 0.2 let a trade replace a real mark, and `UpgradeTest` showed such books refusing after their next trade.
 
 **Test.** `BookControlsTest.positionWithoutAnyMarkAdmitsOnlyClosingOrders` and `flatOrImportedPositionNeedsNoTick`; `AllowanceCheckTest.positionWithoutAnyMarkStopsAllowance`.

@@ -112,7 +112,7 @@ final class PositionRows {
         sequence);
     position.setBoolean(Position.MARK_ONLY, false);
     if (UnmarkedPositions.lacksMark(position)) {
-      UnmarkedPositions.followPosition(context, position, true);
+      UnmarkedPositions.followPosition(context, position, needsPrice);
     }
     // With the time, two clusters that have booked equal quantities differ.
     long fillChecksum =

@@ -26,16 +26,18 @@ final class UnmarkedPositions {
   /**
    * Follows a change of a position that has lacked a mark.
    *
-   * @param isTrade false for a tick or an import, whose price of 0 may mean a worthless position
+   * @param isPricedByTrade whether a trade has just had to price it. The price 0 of a tick or an
+   *     import may mean a worthless position.
    */
-  static void followPosition(ProcessorContext context, Row<Position> position, boolean isTrade) {
+  static void followPosition(
+      ProcessorContext context, Row<Position> position, boolean isPricedByTrade) {
     long instrument = position.getLongKey();
     boolean isUnknown =
         position.getLong(Position.QUANTITY) != 0
             && lacksMark(position)
             && (!Firm.isNamed(instrument) || position.getLong(Position.MARK_PRICE) == 0);
     Row<Entry> entry = context.getRow(TABLE, instrument);
-    if (isUnknown == entry.exists() || (isUnknown && !isTrade)) {
+    if (isUnknown == entry.exists() || (isUnknown && !isPricedByTrade)) {
       return;
     }
     if (isUnknown) {

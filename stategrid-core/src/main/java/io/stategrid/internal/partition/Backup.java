@@ -84,7 +84,7 @@ final class Backup {
   }
 
   /** Acknowledges a new lease request, or entries that have been saved since the last time. */
-  void acknowledge(byte loadLevel) {
+  void acknowledge(byte loadLevel, boolean hasGap) {
     if (primaryMemberId == 0) {
       return;
     }
@@ -101,6 +101,7 @@ final class Backup {
               .putInt(grantDurationNs)
               .putLong(savedIndex)
               .putLong(savedIndex == 0 ? 0 : replica.getLog().getLastIndex())
+              .putBoolean(hasGap)
               .putByte(loadLevel);
       if (grantSendTimeNs - firstGrantSendTimeNs < SAMPLE_INTERVAL_NS
           || grantSendTimeNs - sampledGrantSendTimeNs >= SAMPLE_INTERVAL_NS) {

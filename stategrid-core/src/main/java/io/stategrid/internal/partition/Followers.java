@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *             section (empty for a lease renewal; its entries may be packed)
  * APPEND_ACK: partitionId u16, epoch i32, sendTimeNs i64 and leaseDurationNs i32 of the newest
  *             grant, savedIndex i64 (0 until the follower holds an entry of this epoch),
- *             receivedIndex i64 (0 while savedIndex is), LoadLevel u8,
+ *             receivedIndex i64 (0 while savedIndex is), hasGap u8, LoadLevel u8,
  *             at times a sample of HostClocks
  * </pre>
  */
@@ -44,6 +44,7 @@ final class Followers {
     long leaseEndNs;
     long lastAckRunTimeNs;
     long lastIdleRunTimeNs;
+    boolean hasGap;
     boolean isLight;
 
     Follower(long memberId, long runTimeNs) {
@@ -97,9 +98,13 @@ final class Followers {
     return replicatedIndex;
   }
 
-  /** Returns the last entry that the set's backup at {@code backupIndex} has reported. */
-  long getReceivedIndex(int backupIndex) {
-    return followers.get(backupIndex).receivedIndex;
+  /**
+   * Returns the entry after which the set's backup at {@code backupIndex} has lost some, or
+   * Long.MAX_VALUE.
+   */
+  long getGapStartIndex(int backupIndex) {
+    Follower backup = followers.get(backupIndex);
+    return backup.hasGap ? backup.receivedIndex : Long.MAX_VALUE;
   }
 
   /** Returns the time until which the required number of backups have granted a lease. */
@@ -155,6 +160,7 @@ final class Followers {
     long grantEndNs = sendTimeNs + reader.getInt();
     long savedIndex = reader.getLong();
     long receivedIndex = reader.getLong();
+    boolean hasGap = reader.getBoolean();
     byte loadLevel = reader.getByte();
     Follower follower = findFollower(memberId);
     if (follower == null) {
@@ -170,6 +176,7 @@ final class Followers {
     }
     follower.savedIndex = Math.max(follower.savedIndex, Math.min(savedIndex, sentIndex));
     follower.receivedIndex = receivedIndex;
+    follower.hasGap = hasGap;
     follower.leaseEndNs = Math.max(follower.leaseEndNs, grantEndNs);
     if (set.requiredAcks() == 0 || !set.hasBackup(memberId)) {
       return;

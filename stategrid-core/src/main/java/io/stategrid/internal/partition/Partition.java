@@ -207,7 +207,7 @@ final class Partition implements LogSource {
   /** The part of a duty cycle that follows the flush of the storage. */
   void commit(long releaseDelayNs, boolean isHeartbeatDue, byte loadLevel) {
     if (primary == null) {
-      backup.acknowledge(loadLevel);
+      backup.acknowledge(loadLevel, follower.hasGap());
       return;
     }
     if (recovery != null && context.getNowNs() > recovery.getOpenTimeNs()) {

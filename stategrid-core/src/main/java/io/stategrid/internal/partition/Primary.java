@@ -34,7 +34,7 @@ final class Primary implements RowSource {
   private static final int MAX_UNBROADCAST_ENTRIES = 16;
 
   /**
-   * A backup that lacks an older entry no longer holds back long bursts, so a slow or dead one
+   * A backup that has lost an older entry no longer holds back long bursts, so a slow or dead one
    * delays no load that takes this long to fill the {@link UnreplicatedBudget}.
    */
   private static final long MAX_AWAITED_BACKUP_LAG_NS = 500_000_000;
@@ -359,11 +359,11 @@ final class Primary implements RowSource {
     }
   }
 
-  /** Returns the last published entry that every punctual backup has received. */
+  /** Returns the last published entry that no recent gap of a backup precedes. */
   private long findReplicatedIndex() {
     long replicatedIndex = publishedIndex;
     for (int backupIndex = 0; backupIndex < set.backups().size(); backupIndex++) {
-      long index = followers.getReceivedIndex(backupIndex);
+      long index = followers.getGapStartIndex(backupIndex);
       if (index < replicatedIndex
           && index >= Math.max(startIndex, replica.getLog().getBaseIndex())
           && context.getNowNs() - getReleaseTimeNs(index + 1) < MAX_AWAITED_BACKUP_LAG_NS) {

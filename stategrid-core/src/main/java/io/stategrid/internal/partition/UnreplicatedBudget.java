@@ -5,7 +5,7 @@ import io.stategrid.internal.log.LogEntry;
 
 /**
  * Bounds the bytes of the entries that this member's primaries have appended, and that are not yet
- * committed or have not yet reached a punctual backup. Only a primary knows their length: a send
+ * committed or follow a gap that a backup is repairing. Only a primary knows their length: a send
  * window estimates it from earlier calls. A longer burst would overrun the backups' socket buffers,
  * and then the log tails from which they are repaired.
  */

@@ -232,6 +232,11 @@ public final class LogFollower {
     return loadedChunkCount;
   }
 
+  /** Returns whether pushed entries were lost, and have not been fetched yet. */
+  public boolean hasGap() {
+    return gapEndIndex > sink.getLastIndex();
+  }
+
   public boolean isLoadingSnapshot() {
     return snapshotEndIndex != NO_SNAPSHOT;
   }

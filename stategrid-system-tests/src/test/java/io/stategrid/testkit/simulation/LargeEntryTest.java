@@ -13,6 +13,7 @@ import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import java.time.Duration;
 import java.util.List;
+import org.agrona.collections.MutableInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,22 +108,32 @@ class LargeEntryTest {
   }
 
   @Test
-  void burstOfLongWritesWaitsBrieflyForSlowerBackup() {
+  void burstOfLongWritesWaitsBrieflyForBackupThatRepairsGap() {
     runBurst(new Lengths(0, 0));
     UpdateSession session = grid.getNonReplicas().getFirst().getNode().openSession(PIPELINE_DEPTH);
     Value<Lengths> arguments = EXPAND.getArgumentSchema().newValue();
     arguments.set(new Lengths(0, 16_000));
     SimulatedProcess backup = grid.getReplicas().getLast();
-    CounterCluster.dropMessages(backup, MessageType.APPEND);
+    // The first long entry is lost, and so is each repair.
+    MutableInteger longAppendCount = new MutableInteger();
+    backup.interceptMessages((sourceId, buffer, offset, length) -> {
+      byte type = buffer.getByte(offset);
+      boolean isLongAppend = type == MessageType.APPEND && length > 16_000;
+      if (type != MessageType.FETCH_ENTRIES
+          && !(isLongAppend && longAppendCount.getAndIncrement() == 0)) {
+        backup.getNode().onMessage(sourceId, buffer, offset, length);
+      }
+    });
     long startIndex = getLastIndex();
 
     for (int count = 0; count < 200; count++) {
       assertTrue(session.trySubmit(EXPAND, CounterCluster.KEY, arguments, count));
     }
-    grid.cluster.runFor(Duration.ofMillis(20));
+    grid.cluster.runFor(Duration.ofMillis(100));
     long entryCount = getLastIndex() - startIndex;
 
-    assertTrue(entryCount >= 4 && entryCount < 10, "entryCount=" + entryCount);
+    assertTrue(entryCount >= 4 && entryCount < 50, "entryCount=" + entryCount);
+    backup.interceptMessages(backup.getNode());
     awaitResults(List.of(session));
   }
 

@@ -3,7 +3,7 @@ package io.stategrid.internal.caller;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Gives sessions back pressure once the unsent updates to one partition need a tenth of {@code
+ * Gives a session back pressure once its updates to one backlogged partition need a tenth of {@code
  * update_timeout} at the measured rate. An accepted update thus completes in time, and a backlog
  * ends soon after its overload. See journal/decisions/sustained-overload.md.
  *
@@ -15,10 +15,13 @@ final class BacklogLimiter {
   private static final int TIMEOUT_DIVISOR = 10;
   private static final int INTERVALS_PER_MAX_WAIT = 4;
 
+  /** Beside a backlog of other sessions or of futures, each session keeps this part. */
+  private static final int SHARE_DIVISOR = 4;
+
   private final long maxWaitNs;
 
-  /** How many more updates sessions may submit. Without a backlog, nobody writes it. */
-  private final AtomicInteger permits = new AtomicInteger(UNLIMITED);
+  /** How many updates one session may have in flight. Without a backlog, nobody writes it. */
+  private final AtomicInteger sessionLimit = new AtomicInteger(UNLIMITED);
 
   private boolean hasBacklog;
   private int maxBacklogCount = UNLIMITED;
@@ -31,18 +34,9 @@ final class BacklogLimiter {
     maxWaitNs = updateTimeoutNs / TIMEOUT_DIVISOR;
   }
 
-  /** Returns the permits, which submitting threads pass to {@link #tryAcquirePermit}. */
-  AtomicInteger getPermits() {
-    return permits;
-  }
-
-  /** Returns whether a session may submit one update. Any thread may call this. */
-  static boolean tryAcquirePermit(AtomicInteger permits) {
-    int count = permits.get();
-    while (count != UNLIMITED && count > 0 && !permits.compareAndSet(count, count - 1)) {
-      count = permits.get();
-    }
-    return count > 0;
+  /** Returns the holder of the limit, which submitting threads read. */
+  AtomicInteger getSessionLimit() {
+    return sessionLimit;
   }
 
   void recordResult(long nowNs) {
@@ -72,12 +66,12 @@ final class BacklogLimiter {
       maxBacklogCount = UNLIMITED;
       resultCount = -1;
     }
-    int count =
-        hasLowPriority || maxBacklogCount == UNLIMITED
-            ? UNLIMITED
-            : Math.max(0, maxBacklogCount - unsentCount);
-    if (permits.get() != count) {
-      permits.set(count);
+    int limit = UNLIMITED;
+    if (maxBacklogCount != UNLIMITED && !hasLowPriority) {
+      limit = Math.ceilDiv(maxBacklogCount, unsentCount > maxBacklogCount ? SHARE_DIVISOR : 1);
+    }
+    if (sessionLimit.get() != limit) {
+      sessionLimit.set(limit);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.stategrid.Processor;
 import io.stategrid.Row;
 import io.stategrid.UpdateSession;
 import io.stategrid.Value;
+import io.stategrid.internal.protocol.Partitioner;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,8 @@ public final class PooledSession implements UpdateSession {
     /** It has been submitted, and no poll has taken it yet. */
     boolean isOutstanding;
 
+    int partitionId;
+
     SessionUpdate(int index) {
       this.index = index;
     }
@@ -45,6 +48,9 @@ public final class PooledSession implements UpdateSession {
 
   /** A stack, so that a light load reuses a few updates that stay in the cache. */
   private final SessionUpdate[] freeUpdates;
+
+  /** The outstanding updates of each partition. */
+  private final int[] outstandingCounts;
 
   private final UnsafeBuffer encoder = new UnsafeBuffer();
   private final UpdateBatch completedBatch = new UpdateBatch();
@@ -75,6 +81,7 @@ public final class PooledSession implements UpdateSession {
     Arrays.setAll(updates, SessionUpdate::new);
     freeUpdates = updates.clone();
     freeCount = maxInFlight;
+    outstandingCounts = new int[agent.getPartitionCount()];
   }
 
   @Override
@@ -205,16 +212,20 @@ public final class PooledSession implements UpdateSession {
 
   private boolean submitTopUpdate() {
     SessionUpdate update = freeUpdates[freeCount - 1];
+    int partitionId = Partitioner.getPartitionId(update.getRoutingKey(), outstandingCounts.length);
+    update.partitionId = partitionId;
     if (agent.isAbandoned()) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.FAILURE_ERROR);
       getFinalCompletions().add(update);
     } else if (agent.isRefusedForOverload(update)) {
       update.setFailure(Outcome.NOT_APPLIED, UpdateAgent.OVERLOAD_ERROR);
       refusedUpdates.add(update);
-    } else if (!agent.trySubmitWithinBacklogLimit(update)) {
+    } else if (outstandingCounts[partitionId] >= agent.getSessionLimit(partitionId)
+        || !agent.trySubmit(update)) {
       return false;
     }
     update.isOutstanding = true;
+    outstandingCounts[partitionId]++;
     freeCount--;
     return true;
   }
@@ -242,6 +253,7 @@ public final class PooledSession implements UpdateSession {
           (SessionUpdate) (agent.isAbandoned() ? getFinalCompletions().poll() : removeDelivered());
       if (uncopiedUpdate != null) {
         uncopiedUpdate.isOutstanding = false;
+        outstandingCounts[uncopiedUpdate.partitionId]--;
       }
     }
     return uncopiedUpdate;

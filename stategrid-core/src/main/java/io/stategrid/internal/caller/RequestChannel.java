@@ -97,8 +97,8 @@ final class RequestChannel {
     backlogLimiter = new BacklogLimiter(updateTimeoutNs);
   }
 
-  AtomicInteger getSessionPermits() {
-    return backlogLimiter.getPermits();
+  AtomicInteger getSessionLimit() {
+    return backlogLimiter.getSessionLimit();
   }
 
   boolean isEmpty() {

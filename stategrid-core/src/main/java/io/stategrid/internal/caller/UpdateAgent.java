@@ -48,7 +48,7 @@ public final class UpdateAgent {
   private final RequestChannel[] channels;
 
   /** Those of each channel. A submitter would miss the cache in the channel itself. */
-  private final AtomicInteger[] sessionPermits;
+  private final AtomicInteger[] sessionLimits;
 
   /** When each channel next has work. It is dense, so an idle channel costs no cache miss. */
   private final long[] dueTimesNs;
@@ -98,10 +98,8 @@ public final class UpdateAgent {
     dueTimesNs = new long[channels.length];
     Arrays.fill(dueTimesNs, Long.MAX_VALUE);
     Arrays.setAll(channels, id -> new RequestChannel(context, id, primaries, localReader));
-    sessionPermits =
-        Arrays.stream(channels)
-            .map(RequestChannel::getSessionPermits)
-            .toArray(AtomicInteger[]::new);
+    sessionLimits =
+        Arrays.stream(channels).map(RequestChannel::getSessionLimit).toArray(AtomicInteger[]::new);
     context.addProblemSource(this::collectProblems);
   }
 
@@ -110,10 +108,13 @@ public final class UpdateAgent {
     return !isFull && submissions.offer(update);
   }
 
-  /** As {@link #trySubmit}, but a long backlog of the update's partition is back pressure too. */
-  boolean trySubmitWithinBacklogLimit(PendingUpdate update) {
-    int partitionId = Partitioner.getPartitionId(update.getRoutingKey(), channels.length);
-    return BacklogLimiter.tryAcquirePermit(sessionPermits[partitionId]) && trySubmit(update);
+  int getPartitionCount() {
+    return sessionLimits.length;
+  }
+
+  /** Returns how many updates a session may have in flight to a partition. For any thread. */
+  int getSessionLimit(int partitionId) {
+    return sessionLimits[partitionId].get();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import static io.stategrid.testkit.simulation.CounterCluster.COUNTERS;
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Outcome;
@@ -131,6 +132,17 @@ class SustainedOverloadTest {
     assertTrue(inFlightCount < 20, "inFlightCount=" + inFlightCount);
     runSecond(callers, 0);
     assertEquals(executionCount, getCount(Outcome.APPLIED) + 1);
+  }
+
+  @Test
+  void idleSessionIsNotRefusedForBacklogOfAnotherOne() {
+    SimulatedProcess caller = nonReplicas.getFirst();
+    RepeatingCaller busy = new RepeatingCaller(caller, SLOW_CALL);
+    busy.submitBurst(2000);
+    runSecond(List.of(busy), 50);
+    assertFalse(busy.trySubmit());
+
+    assertTrue(new RepeatingCaller(caller, SLOW_CALL).trySubmit());
   }
 
   @Test

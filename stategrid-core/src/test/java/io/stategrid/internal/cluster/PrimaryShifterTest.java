@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Four owners have six partitions each, at 1,000 updates/s. Durations are in simulated time. */
 final class PrimaryShifterTest {
@@ -36,6 +38,21 @@ final class PrimaryShifterTest {
     assertEquals(4, cluster.countPrimaries(owner));
     cluster.waitUntil(() -> countPrimaries().equals(balancedCounts), 20_000);
     assertEquals(replicas, getReplicaNodeIds());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 246: an idle owner counts as loaded during the backoff of an earlier saturation",
+      withExceptions = AssertionFailedError.class)
+  void relievesSaturatedOwnerSoonAfterBriefSaturationOfTheOthers() {
+    cluster.processes.forEach(process -> process.capacity = 3_500);
+    cluster.runFor(1_000);
+    cluster.processes.forEach(process -> process.capacity = 100_000);
+
+    owner.capacity = 3_500;
+    cluster.runFor(4_000);
+
+    assertEquals(3, cluster.countPrimaries(owner));
   }
 
   @Test

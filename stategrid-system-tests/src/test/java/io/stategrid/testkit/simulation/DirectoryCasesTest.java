@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Restored, copied, moved and erased data directories cost time, and never an update (I16). */
 final class DirectoryCasesTest {
@@ -358,6 +360,30 @@ final class DirectoryCasesTest {
       grid.cluster.startAll();
 
       grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The partition waits for a replica whose directory has moved, and then left",
+      withExceptions = AssertionFailedError.class)
+  void recoversAfterMovedReplicaLeavesWhilePrimaryRestarts() {
+    try (CounterCluster grid = createWithCount(3, 10)) {
+      grid.addVoterProcesses();
+      SimulatedProcess primary = grid.getPrimary();
+      SimulatedProcess moved = grid.getReplicas().getLast();
+      moved.kill();
+      primary.kill();
+      moved.moveToNewAddress();
+      moved.start();
+      grid.cluster.runUntil(() -> moved.getClusterStatus().coordinatorMemberId() != 0, TIMEOUT);
+      moved.leave();
+      primary.start();
+      grid.cluster.runUntil(() -> !moved.isRunning(), TIMEOUT);
+
+      assertTrue(
+          grid.cluster.getScheduler().runUntil(grid.cluster::isHealthy, TIMEOUT.toNanos()),
+          grid.cluster::findHealthProblem);
     }
   }
 

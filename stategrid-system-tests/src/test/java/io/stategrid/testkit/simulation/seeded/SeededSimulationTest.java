@@ -12,8 +12,6 @@ import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class SeededSimulationTest {
   private static final int SEED_COUNT = 200;
@@ -91,15 +89,6 @@ class SeededSimulationTest {
       seedCount += Long.signum(result.counters().getOrDefault(counterName, 0L));
     }
     assertTrue(seedCount >= minSeedCount, "seedCount=" + seedCount);
-  }
-
-  /** A change of the protocol can change this seed's faults without fixing the cause. */
-  @Test
-  @ExpectedToFail(
-      value = "The partition waits for a replica whose directory has moved, and then left",
-      withExceptions = AssertionFailedError.class)
-  void recoversAfterMovedReplicaLeavesWhilePrimaryRestarts() {
-    assertNull(SeededSimulation.runSeed(170_428, SimulationOptions.DEFAULT).failure());
   }
 
   @Test

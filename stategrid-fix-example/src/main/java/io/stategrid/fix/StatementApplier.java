@@ -252,10 +252,7 @@ final class StatementApplier {
     }
     TrackedOrder order = part.ordersByVenueId.get(entry.getVenueOrderId());
     order = order != null ? order : orders.findListedOrder(entry);
-    OrderReport.Builder execution =
-        entry.createExecution(order != null ? order.rowKey() : "").toBuilder();
-    part.executions.add(
-        execution.setClientOrderId(Objects.requireNonNullElse(entry.findClientId(), "")).build());
+    part.executions.add(entry.createExecution(order != null ? order.rowKey() : ""));
   }
 
   /**

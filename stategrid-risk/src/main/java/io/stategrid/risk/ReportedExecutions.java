@@ -175,7 +175,8 @@ final class ReportedExecutions {
       long sequence) {
     boolean isLive = report.statementId() == 0;
     long quantity = report.getSignedQuantity();
-    long grantTimeMs = ReportedOrders.findGrantTimeMs(context, report);
+    long storedGrantTimeMs = ReportedOrders.findGrantTimeMs(context, source, report);
+    long grantTimeMs = TradeTimes.selectGrantTimeMs(context, report, storedGrantTimeMs);
     long latestMs = TradeTimes.getLatestTimeMs(context, report.timeMs(), grantTimeMs);
     long cutoffMs = ImportCutoff.getCutoff(context, report.instrument()).timeMs();
     recordReport(trade, report);
@@ -183,8 +184,8 @@ final class ReportedExecutions {
     trade.setBoolean(AWAITS_REPORT, !isLive);
     trade.setBoolean(LACKS_ORDER, report.orderId().isEmpty());
     trade.setInt(TradeProcessors.ORDER_HASH, (int) report.venueOrderId());
-    trade.setBoolean(TradeProcessors.GRANTED, grantTimeMs != 0);
-    if (isBookedByOtherSource(context, report, grantTimeMs != 0)) {
+    trade.setBoolean(TradeProcessors.GRANTED, storedGrantTimeMs != 0);
+    if (isBookedByOtherSource(context, report, storedGrantTimeMs != 0)) {
       BookRows.haltBook(context);
     }
     // A bust that has preceded its trade assumed its own quantity. That stays the better value of

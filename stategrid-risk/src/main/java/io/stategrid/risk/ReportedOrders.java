@@ -147,17 +147,20 @@ final class ReportedOrders {
   }
 
   /** Returns when the order of a new trade was granted, or 0 if that is unknown. */
-  static long findGrantTimeMs(ProcessorContext context, OrderReport trade) {
+  static long findGrantTimeMs(ProcessorContext context, Row<BookSource> source, OrderReport trade) {
     if (trade.orderId().isEmpty()) {
       return 0;
     }
     Row<OrderState> order = OrderRows.getState(context, trade.orderId());
     long grantTimeMs = order.getLong(OrderState.GRANT_TIME_MS);
-    // A statement may list the trade of an earlier order with the venue's id of this one.
+    // A statement may list an earlier order's trade with the same ids. This order's fills follow
+    // the statement that let the book grant it.
+    long cursorMs = source.getLong(BookSource.CURSOR_MS);
     boolean isOfEarlierOrder =
         trade.statementId() != 0
+            && trade.venueOrderId() != 0
             && trade.timeMs() < grantTimeMs - TradeTimes.CLOCK_TOLERANCE_MS
-            && hasOtherClientId(order, trade);
+            && (cursorMs == 0 || trade.timeMs() < cursorMs);
     return isOfEarlierOrder || !(trade.leg() || isSameOrder(order, trade)) ? 0 : grantTimeMs;
   }
 

@@ -80,8 +80,9 @@ final class SourceProcessor {
             source.getLong(BookSource.SUSPEND_TIME_MS) + source.getLong(BookSource.CLOCK_LEAD_MS),
             Math.max(source.getLong(CURSOR_MS), source.getLong(BookSource.LAST_FILE_TIME_MS)));
     if (step.writerId() != 0) {
+      // A program that applies only files may register its source by this step.
+      source.setBoolean(HAS_ACTIVE_WRITER, source.getLong(WRITER_ID) != 0);
       source.setLong(WRITER_ID, step.writerId());
-      source.setBoolean(HAS_ACTIVE_WRITER, true);
     } else if (step.timeMs() < requiredTimeMs) {
       String detail =
           "the statement's time=%s precedes the source's last suspension or statement at %s"
@@ -158,9 +159,11 @@ final class SourceProcessor {
       return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
     advanceCursor(source, step.timeMs());
+    if (step.writerId() != 0) {
+      source.setBoolean(HAS_ACTIVE_WRITER, true);
+    }
     // A writer that has not closed may be cut off from the grid while its venue trades.
-    BookSources.resumeSource(
-        context, source, step.writerId() != 0 || source.getBoolean(HAS_ACTIVE_WRITER));
+    BookSources.resumeSource(context, source, source.getBoolean(HAS_ACTIVE_WRITER));
     // The orders of a gateway that has not started yet keep the book unreconciled.
     return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
   }

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import java.time.Duration;
 
 /**
  * Decides whether a position file includes a trade. The reported time is not trusted where the
@@ -11,7 +12,25 @@ final class TradeTimes {
   /** How far a venue's clock may differ from the cluster's. */
   static final long CLOCK_TOLERANCE_MS = 60_000;
 
+  /** No clock and no time zone explains a larger difference, so the time is no Unix time in ms. */
+  private static final long MAX_OFFSET_MS = Duration.ofDays(1).toMillis();
+
   private TradeTimes() {}
+
+  /**
+   * Returns the grant time that bounds a source's trade, or 0. A venue whose clock is far behind
+   * also dates its position files by it, so only a file that preceded the grant refutes its time.
+   */
+  static long selectGrantTimeMs(ProcessorContext context, OrderReport trade, long grantTimeMs) {
+    long lagMs = grantTimeMs - trade.timeMs();
+    if (lagMs <= CLOCK_TOLERANCE_MS || lagMs > MAX_OFFSET_MS) {
+      return grantTimeMs;
+    }
+    ImportCutoff cutoff = ImportCutoff.getCutoff(context, trade.instrument());
+    return trade.timeMs() < cutoff.timeMs() && grantTimeMs >= cutoff.importTimeMs()
+        ? grantTimeMs
+        : 0;
+  }
 
   /** Returns the latest time at which a trade can have happened. {@code grantTimeMs} may be 0. */
   static long getLatestTimeMs(ProcessorContext context, long timeMs, long grantTimeMs) {
@@ -81,7 +100,7 @@ final class TradeTimes {
   }
 
   private static boolean isPlausible(ProcessorContext context, long timeMs, long grantTimeMs) {
-    return timeMs >= grantTimeMs - CLOCK_TOLERANCE_MS
-        && timeMs <= context.getWallTimeMs() + CLOCK_TOLERANCE_MS;
+    return timeMs >= grantTimeMs - MAX_OFFSET_MS
+        && timeMs <= context.getWallTimeMs() + MAX_OFFSET_MS;
   }
 }

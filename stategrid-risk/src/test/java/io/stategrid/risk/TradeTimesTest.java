@@ -49,6 +49,28 @@ class TradeTimesTest extends BookFixture {
   }
 
   @Test
+  void fileOnVenueClockThatIsHoursBehindIncludesFill() {
+    setCutoff(Duration.ofHours(4));
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 100, 1);
+    long timeMs = book.getWallTimeMs() - Duration.ofHours(3).toMillis();
+    applyReport(createTrade("a", "1", 40).toBuilder().setTimeMs(timeMs).build(), 40, 60);
+    assertEquals(0, sumLaterExecutions(timeMs + 1));
+    assertHeadroom(900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 72})
+  void statementDoesNotAddEarlierTradeWithIdsOfGrantedOrder(int ageHours) {
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 100, 1);
+    long timeMs = cutoffMs - Duration.ofHours(ageHours).toMillis();
+    reconcileBook(
+        createTrade("a", "1", 40).toBuilder().setTimeMs(timeMs).build(), createStatus("a", 0, 100));
+    assertHeadroom(900);
+  }
+
+  @Test
   void booksAndHaltsIfFileMayIncludeFillWithImpossibleTime() {
     reserveOrder("a", 100, 1);
     setCutoff(Duration.ZERO);

@@ -3,6 +3,7 @@ package io.stategrid.risk;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +24,20 @@ final class LegReservations {
    * @param traded what has been booked since no leg was last missing
    * @param amended the busts, corrections and legs of an unrecorded order that no statement has
    *     settled
+   * @param booked what the trade processor has booked of the declared legs
+   * @param filledQuantity what it has booked of the order's own instrument
    */
-  record Legs(String reserved, String traded, String amended) {}
+  record Legs(String reserved, String traded, String amended, String booked, long filledQuantity) {
+    static final Legs NONE = new Legs("", "", "", "", 0);
+
+    Legs withReports(String newTraded, String newAmended) {
+      return new Legs(reserved, newTraded, newAmended, booked, filledQuantity);
+    }
+
+    Legs withTrades(String newBooked, long newFilledQuantity) {
+      return new Legs(reserved, traded, amended, newBooked, newFilledQuantity);
+    }
+  }
 
   static final Table<Legs> TABLE = Table.ofReplicasOnly("risk.leg_reservations", Legs.class);
 
@@ -48,8 +61,53 @@ final class LegReservations {
     OrderLeg leg = new OrderLeg(report.instrument(), quantity);
     row.set(
         needsStatement
-            ? new Legs(legs.reserved(), legs.traded(), addLeg(legs.amended(), leg))
-            : new Legs(legs.reserved(), addLeg(legs.traded(), leg), legs.amended()));
+            ? legs.withReports(legs.traded(), addLeg(legs.amended(), leg))
+            : legs.withReports(addLeg(legs.traded(), leg), legs.amended()));
+  }
+
+  /**
+   * Records a trade or a bust of the trade processor, if it is in the own instrument or a declared
+   * leg of an open spread. Its caller books them in any order, and may omit the own instrument.
+   */
+  static boolean addTrade(
+      ProcessorContext context, Row<OrderState> order, OrderLeg trade, boolean isBust) {
+    if (order.getLength(OrderState.LEGS) == 0) {
+      return false;
+    }
+    OrderLeg own =
+        new OrderLeg(order.getLong(OrderState.INSTRUMENT), order.getInt(OrderState.SIDE));
+    boolean isLeg =
+        OrderLeg.parseLegs(order.getString(OrderState.LEGS)).stream().anyMatch(trade::hasSameSide);
+    if (!OrderRows.isOpen(order) || !(isLeg || trade.hasSameSide(own))) {
+      return false;
+    }
+    Row<Legs> row = context.getRow(TABLE, order.getStringKey());
+    Legs legs = row.get();
+    List<OrderLeg> booked = new ArrayList<>(OrderLeg.parseLegs(legs.booked()));
+    long oldQuantity = isLeg ? Math.abs(removeQuantity(booked, trade)) : legs.filledQuantity();
+    long change = Math.absExact(trade.quantity());
+    long quantity = Math.max(0, Math.addExact(oldQuantity, isBust ? -change : change));
+    if (isLeg && quantity != 0) {
+      booked.add(new OrderLeg(trade.instrument(), quantity * trade.getSide()));
+    }
+    row.set(legs.withTrades(OrderLeg.formatLegs(booked), isLeg ? legs.filledQuantity() : quantity));
+    return true;
+  }
+
+  /** Returns whether the trade processor has booked a fill of the order, but not all its legs. */
+  static boolean awaitsLegs(Row<Legs> row, Row<OrderState> order) {
+    return row.exists()
+        && !OrderLeg.containsLegs(
+            OrderLeg.parseLegs(row.get().booked()),
+            OrderLeg.scaleDeclaredLegs(order, row.get().filledQuantity(), RoundingMode.DOWN));
+  }
+
+  /** Takes the missing legs as booked. */
+  static void acceptLegs(ProcessorContext context, CharSequence orderId) {
+    Row<Legs> row = context.getRow(TABLE, orderId);
+    if (row.exists()) {
+      row.set(row.get().withReports(row.get().traded(), "").withTrades("", 0));
+    }
   }
 
   private static boolean hasAmendments(Row<Legs> row) {
@@ -71,7 +129,7 @@ final class LegReservations {
   static void clearAmendments(ProcessorContext context, CharSequence orderId) {
     Row<Legs> row = context.getRow(TABLE, orderId);
     if (hasAmendments(row)) {
-      row.set(new Legs(row.get().reserved(), row.get().traded(), ""));
+      row.set(row.get().withReports(row.get().traded(), ""));
     }
   }
 
@@ -91,25 +149,37 @@ final class LegReservations {
     if (!row.exists() && order.getLength(OrderState.LEGS) == 0) {
       return;
     }
-    Legs stored = row.get();
+    Legs stored =
+        reservedQuantity != 0 || awaitsLegs(row, order) ? row.get() : row.get().withTrades("", 0);
     boolean isComplete = !order.getBoolean(OrderState.LEGS_OVERDUE);
     String traded = isComplete ? "" : stored.traded();
     List<OrderLeg> oldLegs = OrderLeg.parseLegs(stored.reserved());
     List<OrderLeg> newLegs = new ArrayList<>();
     if (isValued) {
-      newLegs.addAll(OrderLeg.scaleDeclaredLegs(order, reservedQuantity));
+      List<OrderLeg> booked = new ArrayList<>(OrderLeg.parseLegs(stored.booked()));
+      long quantity = Math.addExact(reservedQuantity, stored.filledQuantity());
+      for (OrderLeg leg : OrderLeg.scaleDeclaredLegs(order, quantity)) {
+        long openQuantity = Math.abs(leg.quantity()) - Math.abs(removeQuantity(booked, leg));
+        newLegs.add(new OrderLeg(leg.instrument(), Math.max(0, openQuantity) * leg.getSide()));
+      }
       OrderLeg.parseLegs(traded).forEach(leg -> subtractLeg(newLegs, leg));
       OrderLeg.parseLegs(stored.amended())
           .forEach(leg -> newLegs.add(new OrderLeg(leg.instrument(), -leg.quantity())));
       newLegs.removeIf(leg -> leg.quantity() == 0);
     }
     replaceReservations(context, oldLegs, newLegs);
-    Legs legs = new Legs(OrderLeg.formatLegs(newLegs), traded, stored.amended());
-    if (legs.equals(new Legs("", "", ""))) {
+    Legs legs =
+        new Legs(
+            OrderLeg.formatLegs(newLegs),
+            traded,
+            stored.amended(),
+            stored.booked(),
+            stored.filledQuantity());
+    if (legs.equals(Legs.NONE)) {
       if (row.exists()) {
         row.delete();
       }
-    } else if (!legs.equals(stored)) {
+    } else if (!legs.equals(row.get())) {
       row.set(legs);
     }
     List<OrderLeg> tradedLegs = OrderLeg.parseLegs(stored.traded());
@@ -118,7 +188,7 @@ final class LegReservations {
         && order.getBoolean(OrderState.RESERVED)
         && hasUndeclaredLeg(order, tradedLegs)
         && OrderLimits.isTakenPastLimit(
-            context, tradedLegs, computeOwnAmount(context, order, reservedQuantity))) {
+            context, tradedLegs, computeOwnAmount(context, order, reservedQuantity), true)) {
       BookRows.haltBook(context);
     }
   }

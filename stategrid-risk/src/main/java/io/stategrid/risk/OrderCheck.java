@@ -11,6 +11,7 @@ package io.stategrid.risk;
  * @param reducing whether it is closing, and no allowance of the book can have unrecorded orders
  * @param needsVerification {@link BookControls#needsVerification} at the reservation
  * @param instrument that of an exceeded position limit, or of a position without a mark
+ * @param spreadAmount the value of a spread in its own instrument, or 0 for an order without legs
  */
 record OrderCheck(
     RiskStatus status,
@@ -21,7 +22,8 @@ record OrderCheck(
     boolean reducing,
     boolean needsVerification,
     long lossEpoch,
-    long instrument) {
+    long instrument,
+    long spreadAmount) {
   static final int BOTH_DIRECTIONS = 2;
 
   static OrderCheck createRefusal(RiskStatus status) {
@@ -29,13 +31,13 @@ record OrderCheck(
   }
 
   static OrderCheck createRefusal(RiskStatus status, long value, long limit) {
-    return new OrderCheck(status, value, limit, 0, false, false, false, 0, 0);
+    return new OrderCheck(status, value, limit, 0, false, false, false, 0, 0, 0);
   }
 
   /** {@code instrument} is one of {@code positionCount} {@link UnmarkedPositions}. */
   static OrderCheck createMarkRefusal(long instrument, long positionCount) {
     return new OrderCheck(
-        RiskStatus.NO_VALID_MARK, positionCount, 0, 0, false, false, false, 0, instrument);
+        RiskStatus.NO_VALID_MARK, positionCount, 0, 0, false, false, false, 0, instrument, 0);
   }
 
   static OrderCheck createPositionRefusal(long instrument, long quantity, long maxQuantity) {
@@ -48,6 +50,7 @@ record OrderCheck(
         false,
         false,
         0,
-        instrument);
+        instrument,
+        0);
   }
 }

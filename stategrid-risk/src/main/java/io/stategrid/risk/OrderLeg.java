@@ -38,6 +38,10 @@ record OrderLeg(long instrument, long quantity) {
 
   /** Returns the declared legs of a positive {@code quantity} of the order, rounded up. */
   static List<OrderLeg> scaleDeclaredLegs(Row<OrderState> order, long quantity) {
+    return scaleDeclaredLegs(order, quantity, RoundingMode.UP);
+  }
+
+  static List<OrderLeg> scaleDeclaredLegs(Row<OrderState> order, long quantity, RoundingMode mode) {
     if (order.getLength(OrderState.LEGS) == 0) {
       return List.of();
     }
@@ -48,7 +52,7 @@ record OrderLeg(long instrument, long quantity) {
                 leg.instrument,
                 BigDecimal.valueOf(leg.quantity)
                     .multiply(BigDecimal.valueOf(quantity))
-                    .divide(declaredQuantity, RoundingMode.UP)
+                    .divide(declaredQuantity, mode)
                     .longValueExact()))
         .toList();
   }
@@ -57,9 +61,11 @@ record OrderLeg(long instrument, long quantity) {
   static boolean containsLegs(List<OrderLeg> legs, List<OrderLeg> parts) {
     return parts.stream()
         .allMatch(part ->
-            legs.stream()
-                .anyMatch(leg ->
-                    leg.hasSameSide(part) && Math.abs(leg.quantity) >= Math.abs(part.quantity)));
+            part.quantity == 0
+                || legs.stream()
+                    .anyMatch(leg ->
+                        leg.hasSameSide(part)
+                            && Math.abs(leg.quantity) >= Math.abs(part.quantity)));
   }
 
   /** Returns whether both buy, or both sell, one instrument. */

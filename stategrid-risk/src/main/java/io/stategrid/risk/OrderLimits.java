@@ -139,8 +139,7 @@ final class OrderLimits {
     long ownQuantity = computeWorstQuantity(context, own);
     OrderCheck refusal = checkPositionLimit(context, own.instrument(), ownQuantity);
     int direction = getDirection(context, own);
-    // A spread has no position in its own instrument.
-    boolean isClosing = !legs.isEmpty() || ownQuantity <= 0;
+    boolean isClosing = ownQuantity <= 0 || isOutweighedByLegs(context, own, legs);
     for (OrderLeg leg : legs) {
       long worstQuantity = computeWorstQuantity(context, leg);
       isClosing &= worstQuantity <= 0;
@@ -175,10 +174,33 @@ final class OrderLimits {
             isReducing,
             controls.getBoolean(BookControls.NEEDS_VERIFICATION),
             context.getLossEpoch(),
-            0),
+            0,
+            legs.isEmpty() ? 0 : computeAmount(context, own, order.price())),
         WorstCases.computeWorstCases(BookRows.getExposureRow(context), limit, controls),
         WorstCases.getNetLimit(limit),
         getLimit(controls, BookControls.GROSS_LIMIT));
+  }
+
+  /**
+   * Returns whether closing legs would take at least as much from the gross amount as a position in
+   * the order's own instrument could add. That holds for a spread, but not for an order that is
+   * tied to a small hedge.
+   */
+  private static boolean isOutweighedByLegs(
+      ProcessorContext context, OrderLeg own, List<OrderLeg> legs) {
+    long legAmount = 0;
+    for (OrderLeg leg : legs) {
+      legAmount = WorstCases.addSaturating(legAmount, computeAmount(context, leg, 0));
+    }
+    return legAmount > 0 && computeAmount(context, own, 0) <= legAmount;
+  }
+
+  private static long computeAmount(ProcessorContext context, OrderLeg part, long price) {
+    return Valuation.computeOrderValue(
+        context,
+        part.instrument(),
+        Math.absExact(part.quantity()),
+        selectPrice(price, getMarkPrice(context, part.instrument())));
   }
 
   /**
@@ -192,7 +214,9 @@ final class OrderLimits {
     if (netAmount > netLimit) {
       return createRefusal(RiskStatus.LIMIT_EXCEEDED, netAmount, netLimit);
     }
-    if (cases.grossAmount() <= grossLimit || order.reducing()) {
+    // A closing spread's legs outweigh it. No holder would return its allowance for that amount.
+    long grossAmount = cases.grossAmount() - (order.closing() ? order.spreadAmount() : 0);
+    if (grossAmount <= grossLimit || order.reducing()) {
       return order;
     }
     return createRefusal(
@@ -205,8 +229,10 @@ final class OrderLimits {
    * Returns whether the book is past a limit to whose amount the booked {@code legs} have added.
    *
    * @param ownAmount what their order still reserves, which may include this trade
+   * @param isComplete whether they are all legs of their trade, so that the net limit applies
    */
-  static boolean isTakenPastLimit(ProcessorContext context, List<OrderLeg> legs, long ownAmount) {
+  static boolean isTakenPastLimit(
+      ProcessorContext context, List<OrderLeg> legs, long ownAmount, boolean isComplete) {
     long netChange = 0;
     long grossChange = 0;
     for (OrderLeg leg : legs) {
@@ -229,7 +255,8 @@ final class OrderLimits {
     // An idle allowance shrinks as the book approaches a limit.
     long excludedAmount =
         WorstCases.addSaturating(ownAmount, MarkRises.computeAllowanceAmount(controls));
-    return (netChange != 0
+    return (isComplete
+            && netChange != 0
             && cases.getNetAmount(Long.signum(netChange)) - excludedAmount
                 > limit.getLong(BookLimit.LIMIT))
         || (grossChange > 0

@@ -89,7 +89,7 @@ final class OrderProcessors {
     Row<OrderState> order = OrderRows.getState(context, orderId);
     order.setLong(OrderState.BOOKED, order.getLong(OrderState.CUMULATIVE));
     SpreadLegs.releaseSummaries(context, orderId, order);
-    LegReservations.clearAmendments(context, orderId);
+    LegReservations.acceptLegs(context, orderId);
     finishOrderUpdate(context, orderId, order, result);
   }
 

@@ -59,6 +59,7 @@ final class OrderReplacements {
         check.reducing(),
         BookControls.getRow(context).getBoolean(BookControls.NEEDS_VERIFICATION),
         context.getLossEpoch(),
+        0,
         0);
   }
 

@@ -108,7 +108,8 @@ final class OrderRows {
                 Math.max(0, missingQuantity), order.getLong(OrderState.SUMMARY_QUANTITY)));
     boolean isUnreconciled = missingQuantity != 0 || order.getBoolean(OrderState.LEGS_OVERDUE);
     Row<LegReservations.Legs> legs = context.getRow(LegReservations.TABLE, orderId);
-    boolean isOpen = reservedQuantity != 0 || isUnreconciled;
+    boolean isOpen =
+        reservedQuantity != 0 || isUnreconciled || LegReservations.awaitsLegs(legs, order);
     if (order.getLong(OrderState.FIRST_SEQUENCE) == 0 && order.getInt(SIDE) != 0) {
       order.setLong(
           OrderState.FIRST_SEQUENCE,

@@ -10,6 +10,7 @@ import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fills and busts that a venue reports. They have happened, so no limit or halt stops them. */
@@ -122,6 +123,7 @@ final class TradeProcessors {
               grantTimeMs);
       PositionRows.addTrade(
           context, position, change, arguments.getLong(TradeArguments.PRICE), sequence);
+      checkUndeclaredLeg(context, arguments, change, sequence);
       trade.setLong(INSTRUMENT, instrument);
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
@@ -271,7 +273,10 @@ final class TradeProcessors {
     long grantTimeMs = order.getLong(OrderState.GRANT_TIME_MS);
     boolean hasInstrument = order.getLong(OrderState.INSTRUMENT) == instrument;
     boolean hasSide = Long.signum(quantity) != -order.getInt(OrderState.SIDE);
-    if (order.getBoolean(OrderState.RESERVED) && !(hasInstrument && hasSide)) {
+    boolean isDeclared =
+        order.getLength(OrderState.LEGS) > 0
+            && LegReservations.addTrade(context, order, new OrderLeg(instrument, quantity), isBust);
+    if (order.getBoolean(OrderState.RESERVED) && !(hasInstrument && hasSide) && !isDeclared) {
       if (!isBust && !isLeg(context, arguments, order)) {
         BookRows.haltBook(context);
         BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
@@ -287,6 +292,27 @@ final class TradeProcessors {
       BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
     }
     return grantTimeMs;
+  }
+
+  /** Halts the book if a granted order's booked, undeclared leg has taken it past a limit. */
+  private static void checkUndeclaredLeg(
+      ProcessorContext context, Value<TradeArguments> arguments, long quantity, long sequence) {
+    if (quantity == 0 || arguments.getLength(TradeArguments.ORDER_ID) == 0) {
+      return;
+    }
+    long instrument = arguments.getLong(TradeArguments.INSTRUMENT);
+    Row<OrderState> order =
+        OrderRows.getState(context, StringKeys.copyKey(arguments, TradeArguments.ORDER_ID));
+    if (!order.getBoolean(OrderState.RESERVED)
+        || order.getLong(OrderState.INSTRUMENT) == instrument) {
+      return;
+    }
+    OrderLeg leg = new OrderLeg(instrument, quantity);
+    if (OrderLeg.parseLegs(order.getString(OrderState.LEGS)).stream().noneMatch(leg::hasSameSide)
+        && OrderLimits.isTakenPastLimit(context, List.of(leg), 0, false)) {
+      BookRows.haltBook(context);
+      BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
+    }
   }
 
   /** A leg is declared by its order, or shares its execution id with a booked trade. */

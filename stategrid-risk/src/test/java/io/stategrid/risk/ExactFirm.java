@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The rules of docs/guide/order-checks.md, computed from every order in exact arithmetic. */
 final class ExactFirm {
@@ -140,9 +141,19 @@ final class ExactFirm {
     }
     List<Part> parts = new ArrayList<>(order.declaresLegs ? order.listLegs(quantity) : List.of());
     Part own = new Part(order.instrument, order.side * quantity, Math.abs(price));
+    long legAmount =
+        parts.stream().mapToLong(leg -> computeAmount(book, leg, RoundingMode.UP)).sum();
+    boolean isOutweighed =
+        computeAmount(book, new Part(own.instrument(), own.quantity(), 0), RoundingMode.UP)
+            <= legAmount;
+    // A spread's fills trade its legs instead of it. The book cannot know of unrecorded orders.
+    long spreadAmount =
+        isOutweighed && book.orders.stream().anyMatch(other -> other.holder != null)
+            ? computeAmount(book, own, RoundingMode.UP)
+            : 0;
     boolean isClosing =
-        (parts.isEmpty() ? List.of(own) : parts)
-            .stream().allMatch(part -> computeWorstQuantity(book, part).signum() <= 0);
+        Stream.concat(parts.stream(), isOutweighed ? Stream.empty() : Stream.of(own))
+            .allMatch(part -> computeWorstQuantity(book, part).signum() <= 0);
     parts.add(own);
     for (Part part : parts) {
       if (computeAmount(book, part, RoundingMode.UP) > book.maxOrderAmount) {
@@ -161,7 +172,7 @@ final class ExactFirm {
           && parts.stream().anyMatch(part -> cases[getSideIndex(book, part)] > scope.netLimit)) {
         refusals.add(RiskStatus.LIMIT_EXCEEDED);
       }
-      if (holdsMore && cases[2] > scope.grossLimit && !isClosing) {
+      if (holdsMore && cases[2] - spreadAmount > scope.grossLimit && !isClosing) {
         refusals.add(RiskStatus.GROSS_LIMIT_EXCEEDED);
       }
     }

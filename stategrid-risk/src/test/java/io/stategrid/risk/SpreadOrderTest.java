@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -95,16 +96,80 @@ class SpreadOrderTest extends BookFixture {
 
   @Test
   void legOfUnrecordedOrderFreesNoHeadroomUntilStatement() {
-    book.update(
-        BookControlProcessor.CHANGE_BOOK,
-        new BookControlProcessor.Arguments(BookControlProcessor.Verification.REQUIRED));
-    book.update(AllowanceProcessors.REPORT, new AllowanceBalance(1, SOURCE).createReport(40));
+    grantAllowance();
     OrderReport sale = createLeg(SELL_LEG, "1", 40);
     applyReport(sale);
     assertWorstCases(40, 440, 440);
     reconcileBook(sale, createLeg(BUY_LEG, "1", 40));
     assertWorstCases(80, 0, 880);
     assertNull(book.getRecord(LegReservations.TABLE, ORDER_ID));
+  }
+
+  @Test
+  void tradeProcessorKeepsDeclaredLegsReservedAfterOwnFill() {
+    assertEquals(APPLIED, reserveOwnSpread());
+    bookTrade(INSTRUMENT, 40);
+    assertWorstCases(480, 360, 880);
+    bookTrade(SELL_LEG, -40);
+    assertWorstCases(80, 360, 880);
+    bookTrade(BUY_LEG, 40);
+    assertWorstCases(80, -80, 880);
+    assertNull(book.getRecord(OpenOrder.TABLE, "own"));
+    assertNull(book.getRecord(LegReservations.TABLE, "own"));
+    assertFalse(getLimit().halted());
+  }
+
+  @Test
+  void tradeProcessorReleasesEachBookedLeg() {
+    reserveOwnSpread();
+    bookTrade(BUY_LEG, 40);
+    bookTrade(SELL_LEG, -30);
+    assertWorstCases(180, -40, 880);
+    updateBook(MODEL.getBustProcessor(), new TradeArguments(SELL_LEG, -30, 10, "1", "own"));
+    assertWorstCases(480, -40, 880);
+    closeOrder("own");
+    assertWorstCases(440, -440, 440);
+    assertNull(book.getRecord(LegReservations.TABLE, "own"));
+  }
+
+  @Test
+  void acceptedQuantityReleasesLegsThatAreNeverBooked() {
+    reserveOwnSpread();
+    bookTrade(INSTRUMENT, 40);
+    assertEquals(APPLIED, updateBook(RiskModel.ACCEPT_ORDER_QUANTITY, new IdArguments("own")));
+    assertWorstCases(40, -40, 40);
+  }
+
+  @Test
+  void undeclaredLegOfTradeProcessorHaltsBookPastGrossLimit() {
+    changeLimits(new LimitChange().setGrossLimit(879));
+    reserveOrder("own", 40, 1);
+    bookTrade(INSTRUMENT, 40);
+    bookTrade(BUY_LEG, 40);
+    assertFalse(getLimit().halted());
+    bookTrade(SELL_LEG, -40);
+    assertTrue(getLimit().halted());
+  }
+
+  @Test
+  void orderThatOutweighsItsClosingLegIsNotClosing() {
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(SELL_LEG, 1, 10, "1", ""));
+    controls.haltScope(RiskScope.ofBook(BOOK), "test", true);
+    OrderArguments order = new OrderArguments(INSTRUMENT, 11, 1, "tied").withLeg(SELL_LEG, -1);
+    assertEquals(RiskStatus.REDUCE_ONLY, updateBook(RiskModel.RESERVE_ORDER, order));
+  }
+
+  @Test
+  void closingSpreadPassesGrossLimitThatOnlyItsOwnAmountExceeds() {
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(BUY_LEG, -20, 11, "1", ""));
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(SELL_LEG, 20, 10, "2", ""));
+    grantAllowance();
+    changeLimits(new LimitChange().setGrossLimit(459));
+    CheckedOrders.Request request = new CheckedOrders.Request(createSpread(20), 1, "");
+    assertEquals(
+        RiskStatus.ALLOWANCE_UNCONFIRMED, book.update(CheckedOrders.RESERVE, request).status());
+    changeLimits(new LimitChange().setGrossLimit(460));
+    assertEquals(APPLIED, book.update(CheckedOrders.RESERVE, request).status());
   }
 
   @Test
@@ -229,6 +294,27 @@ class SpreadOrderTest extends BookFixture {
     applySummary("1", 40, 0);
     applyReport(createLeg(SELL_LEG, "1", 40));
     assertEquals(APPLIED, applyReport(createLeg(BUY_LEG, "1", 40)).status());
+  }
+
+  /** Reserves a spread that belongs to no source. */
+  private RiskStatus reserveOwnSpread() {
+    return updateBook(
+        RiskModel.RESERVE_ORDER,
+        new OrderArguments(INSTRUMENT, 40, 1, "own").withLeg(BUY_LEG, 40).withLeg(SELL_LEG, -40));
+  }
+
+  private void bookTrade(long instrument, long quantity) {
+    assertEquals(
+        APPLIED,
+        updateBook(
+            MODEL.getTradeProcessor(), new TradeArguments(instrument, quantity, 10, "1", "own")));
+  }
+
+  private void grantAllowance() {
+    book.update(
+        BookControlProcessor.CHANGE_BOOK,
+        new BookControlProcessor.Arguments(BookControlProcessor.Verification.REQUIRED));
+    book.update(AllowanceProcessors.REPORT, new AllowanceBalance(1, SOURCE).createReport(40));
   }
 
   private ReportOutcome tradeUndeclaredSpread() {

@@ -8,6 +8,6 @@
 
 **Fix.** `TradeVersions` stores each amendment in the venue's order. Inserting one books the difference between the old and the new sequence of changes, each at its own time. See [the decision](../decisions/order-of-arrival.md).
 
-**Cost.** 32 bytes for each amendment and for its trade.
+**Cost.** 40 bytes for each amendment and for its trade.
 
 **Test.** `ArrivalOrderTest.checksEveryInterleaving`, with `amend 0 10; import 3; amend 0 0`.

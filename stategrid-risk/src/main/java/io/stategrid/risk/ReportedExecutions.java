@@ -293,16 +293,22 @@ final class ReportedExecutions {
     TradeVersions versions = new TradeVersions(trade);
     boolean isStored = versions.hasAmendment(report);
     // An earlier release has booked the known amendments that have no version.
-    if (isStored
-        ? isLive
-        : isKnown || (trade.getBoolean(BUSTED) && trade.getLong(AMENDMENT_TIME_MS) == 0)) {
+    if (!isStored
+        && (isKnown || (trade.getBoolean(BUSTED) && trade.getLong(AMENDMENT_TIME_MS) == 0))) {
       return DUPLICATE;
     }
-    if (isBust) {
+    if (isBust && !(isStored && isLive)) {
       checkBustedQuantity(context, source, report, versions);
     }
     versions.putAmendment(report);
-    long change = saveVersions(context, source, report, trade, versions, sequence);
+    long change = 0;
+    if (!isBust && correction.getLength(VERSIONS) > 0) {
+      // A bust has named this correction while neither it nor its trade was known.
+      TradeVersions assumedVersions = new TradeVersions(correction);
+      versions.takeAmendments(assumedVersions);
+      change = saveVersions(context, source, report, correction, assumedVersions, sequence);
+    }
+    change += saveVersions(context, source, report, trade, versions, sequence);
     if (change != 0 && report.orderId().isEmpty()) {
       trade.setBoolean(LACKS_ORDER, true);
     }

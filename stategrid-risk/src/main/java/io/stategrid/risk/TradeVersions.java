@@ -11,9 +11,11 @@ import io.stategrid.Row;
 import io.stategrid.risk.TradeProcessors.Trade;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The quantities of one trade over time: the original one, and then each amendment in the venue's
@@ -22,13 +24,29 @@ import java.util.TreeMap;
  */
 final class TradeVersions {
   /**
-   * @param id the digest of an amendment's id; 0 for the trade, or if an earlier release booked it
+   * A statement may name an amendment differently from its live report, so each has its own id.
+   *
+   * @param liveId the digest of the id in a live report, or 0
+   * @param listedId the digest of the id in the last statement that has listed it, or 0
+   * @param statementId that statement, or 0
    * @param quantity signed; 0 after a bust
-   * @param statementId the last statement that has listed the amendment, or 0
    */
-  private record Version(long id, long timeMs, long quantity, long statementId) {}
+  private record Version(long liveId, long listedId, long statementId, long timeMs, long quantity) {
+    /** Describes the trade, or an amendment that an earlier release has booked. */
+    Version(long timeMs, long quantity) {
+      this(0, 0, 0, timeMs, quantity);
+    }
 
-  private static final int VERSION_LENGTH = 4 * Long.BYTES;
+    boolean hasId(long id) {
+      return liveId == id || listedId == id;
+    }
+
+    boolean hasTerms(OrderReport amendment) {
+      return timeMs == amendment.timeMs() && quantity == getAmendedQuantity(amendment);
+    }
+  }
+
+  private static final int VERSION_LENGTH = 5 * Long.BYTES;
 
   /** Keeps the row within {@code Limits.MAX_VALUE_LENGTH}. */
   private static final int MAX_VERSION_COUNT = 256;
@@ -38,15 +56,17 @@ final class TradeVersions {
 
   TradeVersions(Row<Trade> trade) {
     for (ByteBuffer bytes = ByteBuffer.wrap(trade.getBytes(VERSIONS)); bytes.hasRemaining(); ) {
-      versions.add(new Version(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong()));
+      versions.add(
+          new Version(
+              bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong()));
     }
     if (versions.isEmpty()) {
       long quantity = trade.getBoolean(BUSTED) ? 0 : trade.getLong(QUANTITY);
       long amendmentTimeMs = trade.getLong(AMENDMENT_TIME_MS);
       if (amendmentTimeMs != 0) {
-        versions.add(new Version(0, trade.getLong(TIME_MS), trade.getLong(REPORTED_QUANTITY), 0));
+        versions.add(new Version(trade.getLong(TIME_MS), trade.getLong(REPORTED_QUANTITY)));
       }
-      versions.add(new Version(0, Math.max(amendmentTimeMs, trade.getLong(TIME_MS)), quantity, 0));
+      versions.add(new Version(Math.max(amendmentTimeMs, trade.getLong(TIME_MS)), quantity));
     }
     storedChangesByTime = computeChanges();
   }
@@ -62,7 +82,9 @@ final class TradeVersions {
 
   /** Returns the time of the newest amendment, or 0 if its id is unknown. */
   long getAmendmentTimeMs() {
-    return versions.getLast().id == 0 ? 0 : versions.getLast().timeMs;
+    return versions.getLast().liveId == 0 && versions.getLast().listedId == 0
+        ? 0
+        : versions.getLast().timeMs;
   }
 
   boolean hasQuantity(long signedQuantity) {
@@ -74,7 +96,9 @@ final class TradeVersions {
   }
 
   boolean isNewest(OrderReport amendment) {
-    return findIndex(amendment) == versions.size() - 1;
+    Version newest = versions.getLast();
+    return versions.size() > 1
+        && (newest.hasId(computeId(amendment)) || newest.hasTerms(amendment));
   }
 
   boolean isListed(OrderReport amendment) {
@@ -83,7 +107,7 @@ final class TradeVersions {
   }
 
   void setTrade(long timeMs, long signedQuantity) {
-    versions.set(0, new Version(0, timeMs, signedQuantity, 0));
+    versions.set(0, new Version(timeMs, signedQuantity));
   }
 
   /**
@@ -92,22 +116,43 @@ final class TradeVersions {
    */
   void putAmendment(OrderReport amendment) {
     long statementId = amendment.statementId();
-    long timeMs = amendment.timeMs();
+    long id = computeId(amendment);
     int index = findIndex(amendment);
-    if (index >= 0) {
-      if (versions.get(index).statementId >= statementId) {
+    Version version =
+        index >= 0
+            ? versions.get(index)
+            : new Version(amendment.timeMs(), getAmendedQuantity(amendment));
+    if (statementId == 0) {
+      version =
+          new Version(id, version.listedId, version.statementId, version.timeMs, version.quantity);
+      if (index >= 0) {
+        versions.set(index, version);
         return;
       }
-      timeMs = versions.remove(index).timeMs;
+    } else if (version.statementId < statementId) {
+      version = new Version(version.liveId, id, statementId, version.timeMs, version.quantity);
+      if (index >= 0) {
+        versions.remove(index);
+      }
+    } else {
+      return;
     }
     for (index = 1; index < versions.size(); index++) {
       Version next = versions.get(index);
-      if (next.timeMs > timeMs || (next.timeMs == timeMs && next.statementId < statementId)) {
+      if (next.timeMs > version.timeMs
+          || (next.timeMs == version.timeMs && next.statementId < statementId)) {
         break;
       }
     }
-    long quantity = amendment.type() == ReportType.BUST ? 0 : amendment.getSignedQuantity();
-    versions.add(index, new Version(computeId(amendment), timeMs, quantity, statementId));
+    versions.add(index, version);
+  }
+
+  /** Takes over the amendments of {@code other}, whose row has turned out to be a correction's. */
+  void takeAmendments(TradeVersions other) {
+    List<Version> amendments = other.versions.subList(1, other.versions.size());
+    versions.addAll(amendments);
+    amendments.clear();
+    versions.subList(1, versions.size()).sort(Comparator.comparingLong(Version::timeMs));
   }
 
   /**
@@ -124,8 +169,8 @@ final class TradeVersions {
     }
     ByteBuffer bytes = ByteBuffer.allocate(versions.size() * VERSION_LENGTH);
     for (Version version : versions) {
-      bytes.putLong(version.id).putLong(version.timeMs);
-      bytes.putLong(version.quantity).putLong(version.statementId);
+      bytes.putLong(version.liveId).putLong(version.listedId).putLong(version.statementId);
+      bytes.putLong(version.timeMs).putLong(version.quantity);
     }
     trade.setBytes(VERSIONS, bytes.array(), 0, bytes.capacity());
     trade.setLong(AMENDMENT_TIME_MS, versions.size() > 1 ? versions.getLast().timeMs : 0);
@@ -148,14 +193,29 @@ final class TradeVersions {
     return changesByTime;
   }
 
+  /** Without its id, the amendment is the first with its terms that no such report has matched. */
   private int findIndex(OrderReport amendment) {
     long id = computeId(amendment);
-    for (int index = 1; index < versions.size(); index++) {
-      if (versions.get(index).id == id) {
-        return index;
+    long statementId = amendment.statementId();
+    Predicate<Version> isUnmatched =
+        version -> statementId == 0 ? version.liveId == 0 : version.statementId < statementId;
+    List<Predicate<Version>> rules =
+        List.of(
+            version -> (statementId == 0 ? version.liveId : version.listedId) == id,
+            isUnmatched.and(version -> version.hasId(id)),
+            isUnmatched.and(version -> version.hasTerms(amendment)));
+    for (Predicate<Version> rule : rules) {
+      for (int index = 1; index < versions.size(); index++) {
+        if (rule.test(versions.get(index))) {
+          return index;
+        }
       }
     }
     return -1;
+  }
+
+  private static long getAmendedQuantity(OrderReport amendment) {
+    return amendment.type() == ReportType.BUST ? 0 : amendment.getSignedQuantity();
   }
 
   private static long computeId(OrderReport amendment) {

@@ -249,6 +249,35 @@ class StatementCheckTest extends BookFixture {
     assertHeadroom(970);
   }
 
+  @Test
+  void bustThatNamesUnknownCorrectionIsBookedOnce() {
+    OrderReport trade = createTrade("a", "1", 900);
+    OrderReport correction = createAmendment(ReportType.CORRECTION, "2", "1", 800);
+    setCutoff(Duration.ZERO);
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "2", 800);
+    reconcileBook(bust);
+    for (int count = 0; count < 2; count++) {
+      reconcileBook(trade, correction, bust);
+      assertEquals(-800, getQuantity(INSTRUMENT));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void amendmentWithOtherIdInStatementKeepsItsIndexAmongEqualTimes(boolean isLiveFirst) {
+    OrderReport trade = createTrade("a", "1", 900);
+    applyReport(trade, 900, 0);
+    OrderReport live = createAmendment(ReportType.CORRECTION, "2", "1", 90);
+    OrderReport first = live.toBuilder().setExecution(TRADE_DATE, "1#1", 90, 1).build();
+    OrderReport second = live.toBuilder().setExecution(TRADE_DATE, "1#2", 900, 1).build();
+    if (!isLiveFirst) {
+      reconcileBook(trade, first, second);
+    }
+    applyReport(live, 90, 0);
+    reconcileBook(trade, first, second);
+    assertEquals(900, getQuantity(INSTRUMENT));
+  }
+
   private static OrderReport renameExecution(OrderReport trade) {
     return trade.toBuilder()
         .setExecution(TRADE_DATE, trade.executionId() + ".0", trade.tradeQuantity(), 1)

@@ -36,8 +36,8 @@ A new book is now suspended until its last batch, as a replaced one is, and only
 
 ## A file without `--as-of`
 
-The import's start was the cutoff, which ignores each execution since the file was produced (O23). A file cannot include an execution after its last modification, so that time is the better bound, with one second for
-file systems that truncate it. The first plan trusted it. But a zip archive stores local times, so a file from New York looks five hours older on a host in UTC, and the afternoon's trades would
+The import's start was the cutoff, which ignores each execution since the file was produced (O23). A file cannot include an execution after its last modification, so that time is the better bound, plus 10 ms by which
+the kernel's clock for files may lag. A first margin of one second silently dropped that second's trades (bug 396). The first plan trusted it. But a zip archive stores local times, so a file from New York looks five hours older on a host in UTC, and the afternoon's trades would
 count twice. An execution between the two times is therefore added and halts its book. Where the file is as the manual requires, and its time is right, there is none.
 
 ## Measurements

@@ -24,8 +24,10 @@ The price is a refusal of an option at a rounded mid price, such as 0.05 for 0.0
 ## A total that looks like cash
 
 Requiring a label such as "cash" was rejected: funds write "Other assets less liabilities", and brokers a money market fund's ticker. So a row without a quantity is refused if it has a word for a total, or is
-the sum of adjacent rows of its book within three last digits. A row that says "cash" must be the exact sum of at least two, because round amounts coincide. A row with a quantity must match that sum too,
-since a fund's name may contain "Total".
+the sum of adjacent rows or books, within five standard deviations of their rounding. A row that says "cash" must be the exact sum of at least two, because round amounts coincide.
+
+A row with a quantity but no price is treated alike if the file has prices. The first version also required its quantity to be the sum, and allowed three last digits; bug 395 passed it in four ways.
+In a file without prices each row looks so, and a fund's name may contain "Total". There a labelled row must be a sum of values, and any other a sum of values and of quantities.
 
 ## Files as people save them
 

@@ -64,7 +64,8 @@ final class HierarchyRows {
       byte[] movedBooks,
       boolean isTrial,
       long detachVersion,
-      long lossEpoch) {
+      long lossEpoch,
+      boolean createsDesk) {
     Change(RiskScope scope, LimitChange change, String caller, @Nullable Result trial) {
       this(
           scope.kind(),
@@ -77,7 +78,8 @@ final class HierarchyRows {
           LongLists.encodeList(change.movedBooks),
           trial == null,
           trial == null ? 0 : trial.detachVersion(),
-          trial == null ? 0 : trial.lossEpoch());
+          trial == null ? 0 : trial.lossEpoch(),
+          change.createsDesk);
     }
 
     boolean listsBooks() {
@@ -147,7 +149,10 @@ final class HierarchyRows {
 
   private static Result checkChange(ProcessorContext context, Change change) {
     boolean isDesk = change.kind() == RiskScope.Kind.DESK;
-    if (isDesk && !getLimitRow(context, change).exists() && !change.listsBooks()) {
+    if (isDesk
+        && !getLimitRow(context, change).exists()
+        && !change.listsBooks()
+        && !change.createsDesk()) {
       return new Result(RiskStatus.UNKNOWN_DESK);
     }
     for (long book : LongLists.decodeList(change.removedBooks())) {

@@ -24,6 +24,7 @@ public final class LimitChange {
   final List<Long> addedBooks = new ArrayList<>();
   final List<Long> movedBooks = new ArrayList<>();
   final List<Long> removedBooks = new ArrayList<>();
+  boolean createsDesk;
   long netLimit = UNCHANGED;
   long grossLimit = UNCHANGED;
   long maxOrderAmount = UNCHANGED;
@@ -91,6 +92,12 @@ public final class LimitChange {
    */
   public LimitChange moveBooks(Collection<Long> books) {
     movedBooks.addAll(books);
+    return this;
+  }
+
+  /** Creates the desk if necessary, also without a book. */
+  public LimitChange createDesk() {
+    createsDesk = true;
     return this;
   }
 

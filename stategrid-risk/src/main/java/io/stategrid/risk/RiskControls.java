@@ -126,6 +126,13 @@ public final class RiskControls {
     return row.getBoolean(BookControls.NEEDS_VERIFICATION);
   }
 
+  /** Returns whether {@link #detachBook} has exempted the book from the firm's limits. */
+  public boolean isDetached(long book) {
+    Row<BookControls> row = BookControls.TABLE.newRow().setKey(BookControls.KEY);
+    GridCalls.readRows(grid, RiskScope.ofBook(book), row);
+    return row.getBoolean(BookControls.IS_DETACHED);
+  }
+
   /** Returns the desks that have a book. */
   public List<RiskScope> listDesks() {
     return Hierarchy.readHierarchy(grid).parents().keySet().stream()

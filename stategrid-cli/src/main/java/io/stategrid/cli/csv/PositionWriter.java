@@ -75,13 +75,13 @@ public final class PositionWriter {
                 hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
                 hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
                 names.hasInstruments() ? TERMS : List.<Column>of(),
-                hasOtherLimits ? List.of(Column.LIMITS_CHECKSUM) : List.<Column>of(),
+                limitsChecksum != 0 ? List.of(Column.LIMITS_CHECKSUM) : List.<Column>of(),
                 List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
             .flatMap(List::stream)
             .map(Column::getTitle)
             .toList());
     List<String> totals =
-        new ArrayList<>(hasOtherLimits ? List.of(Long.toString(limitsChecksum)) : List.of());
+        new ArrayList<>(limitsChecksum != 0 ? List.of(Long.toString(limitsChecksum)) : List.of());
     totals.add(formatQuantity(content.totals().quantity()));
     totals.add(Long.toString(PositionFile.countExportedRows(books)));
     books.stream()

@@ -15,128 +15,158 @@ import java.util.regex.Pattern;
  * --derive-prices} would load as positions. A total has a label, or is the sum of adjacent rows.
  */
 final class SubtotalCheck {
-  /** The number and the quantities of a book's first rows. */
-  private record Prefix(int rowCount, BigDecimal quantity) {}
+  /** The number and the sums of the first rows of a book or the file. */
+  private record Prefix(int rowCount, BigDecimal quantity, BigDecimal value) {
+    static final Prefix EMPTY = new Prefix(0, BigDecimal.ZERO, BigDecimal.ZERO);
 
-  /** A row without a quantity, which may be the sum of at least {@code minRowCount} others. */
-  private record CashRow(
-      CsvRecord record, BigDecimal value, BigDecimal tolerance, int minRowCount) {}
+    Prefix addRow(BigDecimal rowQuantity, BigDecimal rowValue) {
+      return new Prefix(rowCount + 1, quantity.add(rowQuantity), value.add(rowValue));
+    }
+  }
 
-  /** A cash row, and the number of its book's rows up to it. */
-  private record Heading(CashRow row, int rowCount) {}
+  /**
+   * A row that may be the sum of at least {@code minRowCount} others.
+   *
+   * @param isCash whether its label says so. Only an exact sum then counts.
+   */
+  private record Candidate(CsvRecord record, BigDecimal value, int minRowCount, boolean isCash) {}
+
+  /** A candidate, and the rows of its book up to and including it. */
+  private record Heading(Candidate row, Prefix prefix) {}
 
   private static final class BookSums {
     final TreeMap<BigDecimal, Prefix> prefixesByValue = new TreeMap<>();
+    final TreeMap<BigDecimal, Prefix> prefixesByQuantity = new TreeMap<>();
 
     /** By the sum that the book reaches if the rows below the heading add up to it. */
     final TreeMap<BigDecimal, Heading> headingsByValue = new TreeMap<>();
 
-    Prefix prefix = new Prefix(0, BigDecimal.ZERO);
-    BigDecimal value = BigDecimal.ZERO;
-    boolean hasPrice;
+    Prefix prefix = Prefix.EMPTY;
   }
 
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
-          "(?i)\\b(?:(?:sub|grand)?total(?:s|e|es)?|totaal|sum|gesamt\\w*|\\w*summe)\\b|[\u5408\u5c0f][\u8a08\u8ba1]");
+          "(?i)\\b(?:(?:sub|grand)?total(?:s|e|es)?|totaal|sum|gesamt\\w*|\\w*summe)\\b|[\u5408\u5c0f][\u8a08\u8ba1]|^(?:nav|net"
+              + " assets?|net liquidation|(?:account|portfolio) value)\\b");
   private static final Pattern CASH_LABEL = Pattern.compile("(?i)\\bcash\\b");
 
-  /** The units of its last digit by which a total may differ from the sum of rounded rows. */
-  private static final BigDecimal MAX_ROUNDING = new BigDecimal(3);
-
   private final FieldReader fields;
+  private final boolean hasPriceColumn;
   private final Map<Long, BookSums> sumsByBook = new HashMap<>();
-  private final List<CashRow> cashRows = new ArrayList<>();
-  private BigDecimal fileValue = BigDecimal.ZERO;
+  private final List<Candidate> candidates = new ArrayList<>();
 
-  SubtotalCheck(FieldReader fields) {
+  /** The file's rows before the first of each book. */
+  private final TreeMap<BigDecimal, Prefix> bookStartsByValue = new TreeMap<>();
+
+  private Prefix filePrefix = Prefix.EMPTY;
+
+  /** The coarsest last digit of any value. */
+  private BigDecimal maxUlp = BigDecimal.ZERO;
+
+  SubtotalCheck(FieldReader fields, boolean hasPriceColumn) {
     this.fields = fields;
+    this.hasPriceColumn = hasPriceColumn;
   }
 
   /** Throws an {@link IllegalArgumentException} if this row, or one above it, is a total. */
   void addRow(
       CsvRecord record, long book, BigDecimal quantity, boolean hasPrice, BigDecimal value) {
-    if (value.signum() == 0) {
-      return;
+    if (!sumsByBook.containsKey(book)) {
+      bookStartsByValue.putIfAbsent(filePrefix.value(), filePrefix);
     }
     BookSums sums = sumsByBook.computeIfAbsent(book, _ -> new BookSums());
-    sums.prefixesByValue.putIfAbsent(sums.value, sums.prefix);
-    BigDecimal tolerance = value.ulp().multiply(MAX_ROUNDING);
-    if (quantity.signum() == 0) {
-      addCashRow(record, sums, value, tolerance);
-    } else if (!hasPrice) {
-      checkRowWithoutPrice(record, sums, quantity, value, tolerance);
+    sums.prefixesByValue.putIfAbsent(sums.prefix.value(), sums.prefix);
+    if (!hasPriceColumn) {
+      sums.prefixesByQuantity.putIfAbsent(sums.prefix.quantity(), sums.prefix);
     }
-    sums.value = sums.value.add(value);
-    sums.prefix = new Prefix(sums.prefix.rowCount() + 1, sums.prefix.quantity().add(quantity));
-    sums.hasPrice |= hasPrice;
-    fileValue = fileValue.add(value);
-    for (Heading heading : findNear(sums.headingsByValue, sums.value, tolerance)) {
-      CashRow row = heading.row();
-      if (sums.prefix.rowCount() - heading.rowCount() >= row.minRowCount()
-          && (row.tolerance().signum() != 0
-              || heading.equals(sums.headingsByValue.get(sums.value)))) {
+    if (value.signum() != 0) {
+      maxUlp = maxUlp.max(value.ulp());
+      if (quantity.signum() == 0 || !hasPrice) {
+        checkRow(record, sums, quantity, value);
+      }
+    }
+    sums.prefix = sums.prefix.addRow(quantity, value);
+    filePrefix = filePrefix.addRow(quantity, value);
+    for (Heading heading : findNear(sums.headingsByValue, sums.prefix.value(), sums.prefix)) {
+      if (isSum(heading.row(), heading.prefix(), sums.prefix)) {
+        CsvRecord headingRecord = heading.row().record();
+        sums.headingsByValue.clear();
         throw createError(
-            row.record(),
+            headingRecord,
             "on line %d has the sum of the rows below it"
-                .formatted(row.record().getStartingLineNumber()));
+                .formatted(headingRecord.getStartingLineNumber()));
       }
     }
   }
 
-  /** Adds an error for a cash row with the sum of all other rows of several books. */
+  /** Adds an error for a row with the sum of all other rows. */
   void checkRows(FileErrors errors) {
-    for (CashRow row : sumsByBook.size() > 1 ? cashRows : List.<CashRow>of()) {
-      BigDecimal difference = fileValue.subtract(row.value()).subtract(row.value()).abs();
-      if (row.minRowCount() == 1 && difference.compareTo(row.tolerance()) <= 0) {
+    for (Candidate row : candidates) {
+      if (isSum(row, Prefix.EMPTY.addRow(BigDecimal.ZERO, row.value()), filePrefix)) {
         errors.addError(
             row.record(), createError(row.record(), "has the sum of the other rows").getMessage());
       }
     }
   }
 
-  private void addCashRow(CsvRecord record, BookSums sums, BigDecimal value, BigDecimal tolerance) {
-    if (hasLabel(record, TOTAL_LABEL)) {
-      throw createError(record, "has no quantity");
+  /**
+   * A fund's name may have the word "total", so the label alone decides only if a figure is
+   * missing.
+   */
+  private void checkRow(CsvRecord record, BookSums sums, BigDecimal quantity, BigDecimal value) {
+    boolean lacksQuantity = quantity.signum() == 0;
+    boolean hasTotalLabel = hasLabel(record, TOTAL_LABEL);
+    if (hasTotalLabel && (lacksQuantity || hasPriceColumn)) {
+      throw createError(record, lacksQuantity ? "has no quantity" : "has no price");
     }
-    CashRow row =
-        hasLabel(record, CASH_LABEL)
-            ? new CashRow(record, value, BigDecimal.ZERO, 2)
-            : new CashRow(record, value, tolerance, 1);
-    for (Prefix start :
-        findNear(sums.prefixesByValue, sums.value.subtract(value), row.tolerance())) {
-      if (sums.prefix.rowCount() - start.rowCount() >= row.minRowCount()) {
-        throw createError(record, "has the sum of the rows above it");
-      }
+    boolean isCash = !hasTotalLabel && hasLabel(record, CASH_LABEL);
+    Candidate row =
+        new Candidate(record, value, hasTotalLabel || (lacksQuantity && !isCash) ? 1 : 2, isCash);
+    if (!lacksQuantity && !hasPriceColumn && !hasTotalLabel) {
+      // Every row of this file looks so, and a value alone would often be a sum by chance.
+      Prefix start = sums.prefixesByQuantity.get(sums.prefix.quantity().subtract(quantity));
+      checkRowsAbove(row, start == null ? List.of() : List.of(start), sums.prefix);
+      return;
     }
-    sums.headingsByValue.putIfAbsent(
-        sums.value.add(value).add(value), new Heading(row, sums.prefix.rowCount() + 1));
-    cashRows.add(row);
+    checkRowsAbove(
+        row,
+        findNear(sums.prefixesByValue, sums.prefix.value().subtract(value), sums.prefix),
+        sums.prefix);
+    checkRowsAbove(
+        row,
+        findNear(bookStartsByValue, filePrefix.value().subtract(value), filePrefix),
+        filePrefix);
+    Prefix prefix = sums.prefix.addRow(quantity, value);
+    sums.headingsByValue.putIfAbsent(prefix.value().add(value), new Heading(row, prefix));
+    candidates.add(row);
   }
 
-  /** A fund's name may have the word "total", and a whole file may lack prices. */
-  private void checkRowWithoutPrice(
-      CsvRecord record,
-      BookSums sums,
-      BigDecimal quantity,
-      BigDecimal value,
-      BigDecimal tolerance) {
-    for (Prefix start : findNear(sums.prefixesByValue, sums.value.subtract(value), tolerance)) {
-      int rowCount = sums.prefix.rowCount() - start.rowCount();
-      if (sums.prefix.quantity().subtract(start.quantity()).compareTo(quantity) == 0
-          && (hasLabel(record, TOTAL_LABEL) || (sums.hasPrice && rowCount > 1))) {
-        throw createError(record, "has the sums of the rows above it");
-      }
+  private void checkRowsAbove(Candidate row, Collection<Prefix> starts, Prefix end) {
+    if (starts.stream().anyMatch(start -> isSum(row, start, end))) {
+      throw createError(row.record(), "has the sum of the rows above it");
     }
+  }
+
+  private boolean isSum(Candidate row, Prefix start, Prefix end) {
+    int rowCount = end.rowCount() - start.rowCount();
+    BigDecimal difference = end.value().subtract(start.value()).subtract(row.value()).abs();
+    return rowCount >= row.minRowCount()
+        && difference.compareTo(row.isCash() ? BigDecimal.ZERO : computeTolerance(rowCount)) <= 0;
+  }
+
+  /** Returns about five standard deviations of the rounding errors of {@code rowCount} rows. */
+  private BigDecimal computeTolerance(int rowCount) {
+    return maxUlp.multiply(
+        BigDecimal.valueOf(Math.min((rowCount + 1) / 2, Math.round(1.5 * Math.sqrt(rowCount)))));
+  }
+
+  private <T> Collection<T> findNear(TreeMap<BigDecimal, T> map, BigDecimal value, Prefix rows) {
+    BigDecimal tolerance = computeTolerance(rows.rowCount());
+    return map.subMap(value.subtract(tolerance), true, value.add(tolerance), true).values();
   }
 
   private boolean hasLabel(CsvRecord record, Pattern label) {
     return label.matcher(fields.readText(record, Column.INSTRUMENT)).find();
-  }
-
-  private static <T> Collection<T> findNear(
-      TreeMap<BigDecimal, T> map, BigDecimal key, BigDecimal tolerance) {
-    return map.subMap(key.subtract(tolerance), true, key.add(tolerance), true).values();
   }
 
   private IllegalArgumentException createError(CsvRecord record, String evidence) {

@@ -1,6 +1,7 @@
 package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
+import io.stategrid.cli.csv.Book;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,10 @@ record ControlComparison(List<String> differences, boolean hasOtherDesk, boolean
   static final ControlComparison NONE = new ControlComparison(List.of(), false, false);
 
   /** {@code controlledBooks} are those of the file that have other limits in the cluster. */
-  static ControlComparison compareFile(Grid grid, ControlFile file, List<Long> controlledBooks) {
-    Map<String, String> storedValues = ControlFile.readCluster(grid, controlledBooks).listValues();
+  static ControlComparison compareFile(
+      Grid grid, ControlFile file, List<Long> controlledBooks, List<Book> allBooks) {
+    Map<String, String> storedValues =
+        ControlFile.readCluster(grid, controlledBooks, allBooks).listValues();
     List<String> differences = new ArrayList<>();
     boolean hasOtherDesk = false;
     boolean hasMissingValues = false;

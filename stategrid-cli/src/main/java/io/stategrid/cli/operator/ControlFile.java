@@ -2,6 +2,7 @@ package io.stategrid.cli.operator;
 
 import io.stategrid.Grid;
 import io.stategrid.Table;
+import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.ExportFiles;
 import io.stategrid.cli.csv.PositionWriter;
 import io.stategrid.risk.Firm;
@@ -35,6 +36,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The hierarchy, and the limits and halts that no column of a position file holds. An export writes
@@ -42,7 +44,11 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param positionChecksum that of the position file; 0 until it is written
  */
-record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntry> parents) {
+record ControlFile(
+    long positionChecksum,
+    List<BookEntry> books,
+    List<ParentEntry> parents,
+    List<String> detachedBooks) {
   /** Amounts are fixed-point, and {@link LimitChange#NO_LIMIT} if absent. */
   record BookEntry(
       String name,
@@ -82,15 +88,20 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
     return positionFile.resolveSibling(positionFile.getFileName() + ".limits.json");
   }
 
-  /** Reads the parents and {@code bookIds}, each at its own instant. */
-  static ControlFile readCluster(Grid grid, List<Long> bookIds) {
+  /**
+   * Reads the parents, {@code bookIds} and which of {@code allBooks} are detached, each at its own
+   * instant.
+   */
+  static ControlFile readCluster(Grid grid, List<Long> bookIds, List<Book> allBooks) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
     Set<Long> unassignedBooks = new LinkedHashSet<>(controls.listBooks(RiskScope.FIRM));
     Set<Long> listedBooks = Set.copyOf(unassignedBooks);
     List<ParentEntry> parents = new ArrayList<>();
     for (RiskScope scope :
-        Stream.concat(controls.listDesks().stream(), Stream.of(RiskScope.FIRM)).toList()) {
+        Stream.of(controls.listDesks(), controls.listEmptyDesks(), List.of(RiskScope.FIRM))
+            .flatMap(List::stream)
+            .toList()) {
       LimitUsage usage = controls.getUsage(scope);
       parents.add(
           new ParentEntry(
@@ -125,7 +136,16 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
                 halts));
       }
     }
-    return new ControlFile(0, books, parents);
+    return new ControlFile(
+        0,
+        books,
+        parents,
+        allBooks.stream()
+            .map(Book::getId)
+            .filter(controls::isDetached)
+            .map(registry::formatId)
+            .sorted()
+            .toList());
   }
 
   /** Returns a digest of all values but the halts' times, with at most 10 digits. */
@@ -164,6 +184,7 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
         }
       }
     }
+    detachedBooks.forEach(book -> values.put("book=" + book + ": detached", "true"));
     return values;
   }
 
@@ -181,17 +202,25 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
 
   /** Returns null if the position file has none beside it. */
   static @Nullable ControlFile findFile(Path positionFile) {
-    return readJson(getPath(positionFile), ControlFile.class);
+    // Release 0.4 had no detached books.
+    return readJson(getPath(positionFile), ControlFile.class, "detachedBooks");
   }
 
   static void writeJson(Path path, Object content) throws IOException {
     ExportFiles.writeFile(path, MAPPER.writeValueAsBytes(content));
   }
 
-  /** Returns null if {@code path} does not exist. */
-  static <T> @Nullable T readJson(Path path, Class<T> type) {
+  /**
+   * Returns null if {@code path} does not exist. A missing one of {@code optionalLists} is empty.
+   */
+  static <T> @Nullable T readJson(Path path, Class<T> type, String... optionalLists) {
+    if (!Files.exists(path)) {
+      return null;
+    }
     try {
-      return Files.exists(path) ? MAPPER.readValue(path, type) : null;
+      ObjectNode content = MAPPER.readValue(path, ObjectNode.class);
+      Stream.of(optionalLists).forEach(content::withArrayProperty);
+      return MAPPER.treeToValue(content, type);
     } catch (JacksonException exception) {
       throw new IllegalArgumentException(
           path
@@ -209,7 +238,7 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
   void writeFile(Path positionFile) throws IOException {
     writeJson(
         getPath(positionFile),
-        new ControlFile(ExportFiles.computeChecksum(positionFile), books, parents));
+        new ControlFile(ExportFiles.computeChecksum(positionFile), books, parents, detachedBooks));
   }
 
   /**
@@ -222,6 +251,12 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
     for (BookEntry book : books) {
       RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
       restoreBook(controls, registry, scope, book);
+    }
+    for (String name : detachedBooks) {
+      long book = registry.getBookId(name);
+      if (!controls.needsVerification(book)) {
+        controls.detachBook(book);
+      }
     }
     for (ParentEntry parent : parents) {
       List<Long> members = parent.books().stream().map(registry::getBookId).toList();
@@ -266,6 +301,9 @@ record ControlFile(long positionChecksum, List<BookEntry> books, List<ParentEntr
 
   private static void restoreParent(
       RiskControls controls, RiskScope scope, ParentEntry parent, List<Long> members) {
+    if (members.isEmpty() && scope.kind() == RiskScope.Kind.DESK) {
+      controls.changeLimits(scope, new LimitChange().createDesk());
+    }
     divideList(members)
         .forEach(batch -> controls.changeLimits(scope, new LimitChange().addBooks(batch)));
     if (Math.min(parent.netLimit(), parent.grossLimit()) != LimitChange.NO_LIMIT) {

@@ -97,7 +97,11 @@ public final class ExportCommand extends ClusterCommand {
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
       List<Long> controlledBooks =
           books.stream().filter(Book::hasOtherLimits).map(Book::getId).toList();
-      controls = controlledBooks.isEmpty() ? null : ControlFile.readCluster(grid, controlledBooks);
+      ControlFile storedControls = ControlFile.readCluster(grid, controlledBooks, books);
+      controls =
+          controlledBooks.isEmpty() && storedControls.listValues().isEmpty()
+              ? null
+              : storedControls;
       printBooks(
           output,
           new Registry(grid),

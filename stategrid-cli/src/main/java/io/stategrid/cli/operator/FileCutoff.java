@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The cutoff of an import's file, stated or assumed, and the checks that precede its first load.
  */
 final class FileCutoff {
-  /** Some file systems and copy tools truncate a modification time to seconds. */
-  private static final Duration FILE_TIME_PRECISION = Duration.ofSeconds(1);
+  /** Linux takes a modification time from a clock that lags by up to one tick. */
+  private static final Duration FILE_TIME_PRECISION = Duration.ofMillis(10);
 
   /** The greatest age of a file that is as of {@code now} while a loss is unconfirmed. */
   private static final Duration MAX_CURRENT_FILE_AGE = Duration.ofMinutes(1);

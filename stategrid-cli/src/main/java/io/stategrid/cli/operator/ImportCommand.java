@@ -270,7 +270,8 @@ public final class ImportCommand extends ClusterCommand {
     ControlComparison controls =
         controlFile == null || wasComplete
             ? ControlComparison.NONE
-            : ControlComparison.compareFile(grid, controlFile, comparison.getControlledBooks());
+            : ControlComparison.compareFile(
+                grid, controlFile, comparison.getControlledBooks(), file.books());
     if (!checkControls(controls, overwrites, importName, output)) {
       return EXIT_NEGATIVE;
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,7 +55,7 @@ class RealFileTest {
           @,Ccy,Point Value,MV;1,CORN,10,450.25,USd,50,225125|--base-currency=USD|1 CORN 10 450.2500 225125.0000
           @,MV,Type;1,CALL,1,0.01,1,OPT;2,CALL,1,2,200,OPT|--derive-multipliers|1 CALL 1 0.0100 1.0000;2 CALL 1 2.0000 200.0000
           Symbol,Qty,Price,MV;A,100,80,8000;Cash,--,--,8000;Account Total,--,--,16000|--book=F;--column=instrument=1;--dash-is-zero;--derive-prices|F A 100 80.0000 8000.0000;F Cash 8000 1.0000 8000.0000
-          book,instrument,qty,MV;1,A,1,10;1,B,2,20;1,C,3,30;1,Total Market Fund,1,5|--derive-prices|1 A 1 10.0000 10.0000;1 B 2 10.0000 20.0000;1 C 3 10.0000 30.0000;1 Total Market Fund 1 5.0000 5.0000
+          book,instrument,qty,MV;1,A,1,10;1,B,2,20;1,C,6,30;1,Total Market Fund,1,5|--derive-prices|1 A 1 10.0000 10.0000;1 B 2 10.0000 20.0000;1 C 6 5.0000 30.0000;1 Total Market Fund 1 5.0000 5.0000
           @,Ccy;1,A,10,¥10,CNH;1,B,1,2,USDT|--base-currency=USD;--fx-rate=cnh=0.14;--fx-rate=USDT=0.99|1 A 10 10.0000 14.0000;1 B 1 2.0000 1.9800
           @,Ccy;1,A,1,2,USDT|--base-currency=USDT|1 A 1 2.0000 2.0000
           @,currency,fx_rate,multiplier,price_decimal_places,base_currency,file_quantity;1,A,100,70,GBX,0.0125,1,8,USD,100||1 A 100 70.0000 87.5000
@@ -107,8 +108,13 @@ class RealFileTest {
           @,MV;1,A,1,10,10;1,Total Equities,,,77|--derive-prices|may be a total
           @,MV;1,A,1,10,10.00;1,B,2,10,20.00;1,C,1,5,5.00;1,Bonds,-,-,25.01|--derive-prices;--dash-is-zero|has the sum of the rows above it
           @,MV;1,Equities,,,30;1,A,1,10,10;1,B,2,10,20|--derive-prices|on line 2 has the sum of the rows below it
-          @,MV;1,A,1,10,10;1,B,2,10,20;1,Equities,3,,30|--derive-prices|has the sums of the rows above it
-          @,MV;1,A,1,10,10;2,B,2,10,20;All,Holdings,,,30|--derive-prices|has the sum of the other rows
+          @,MV;1,A,1,10,10;1,B,2,10,20;1,Equities,3,,30|--derive-prices|has the sum of the rows above it
+          @,MV;1,Total Investments,3,,77;1,A,1,10,10|--derive-prices|has no price
+          @,MV;1,A,1,10,10;1,B,2,10,20;1,C,5,0,0;1,Equities,8,,30|--derive-prices|has the sum of the rows above it
+          @,MV;1,A,1,10,10;2,B,2,10,20;2,Desk,3,,30;3,C,1,7,7|--derive-prices|has the sum of the rows above it
+          book,instrument,qty,MV;1,A,1,10;1,B,2,50;1,Equities,3,60|--derive-prices|has the sum of the rows above it
+          book,instrument,qty,MV;1,Total Equities,9,60;1,A,1,10;1,B,2,50|--derive-prices|has the sum of the rows below it
+          @,MV;All,Holdings,,,30;1,A,1,10,10;2,B,2,10,20|--derive-prices|has the sum of the other rows
           @;1,7,1.5E+03,2||has an exponent
           @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
@@ -137,6 +143,16 @@ class RealFileTest {
     String message =
         assertThrows(IllegalArgumentException.class, () -> readText(text, options)).getMessage();
     assertTrue(message.contains(expected), message);
+  }
+
+  @Test
+  void refusesSumOfManyRoundedRows() {
+    StringBuilder text = new StringBuilder("@,MV");
+    for (int index = 0; index < 500; index++) {
+      text.append(";1,S%d,1,1000.04,1000".formatted(index));
+    }
+    refusesByCause(
+        text + ";1,Holdings,,,500020", "--derive-prices", "has the sum of the rows above it");
   }
 
   private static String describePositions(PositionFile file) {

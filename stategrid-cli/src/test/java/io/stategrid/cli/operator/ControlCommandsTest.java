@@ -146,6 +146,31 @@ class ControlCommandsTest {
   }
 
   @Test
+  void importOfExportRestoresEmptyDeskFirmLimitAndDetachedBook(@TempDir Path directory)
+      throws IOException {
+    runCommand("set-limit --desk Equities --net 7").assertMatches(0);
+    runCommand("halt --desk Equities --reason audit").assertMatches(0);
+    runCommand("set-limit --desk Equities --remove-books EQ-1").assertMatches(0);
+    runCommand("set-limit --book EQ-1 --detach").assertMatches(0);
+    runCommand("set-limit --firm --net 9").assertMatches(0);
+    Path export = directory.resolve("export.csv");
+    cluster.runCommand("export", export).assertMatches(0);
+    try (OperatedCluster other = new OperatedCluster(directory)) {
+      other.runCommand("import", export).assertMatches(0);
+      other.runCommand("limits", "--desk=Equities").assertMatches(0, "net_limit=7", "audit");
+      other.runCommand("limits", "--firm").assertMatches(0, "net_limit=9");
+      assertEquals(
+          RiskStatus.APPLIED,
+          other
+              .members
+              .getMember(0)
+              .update(RiskModel.RESERVE, book, new AmountArguments(1))
+              .value()
+              .status());
+    }
+  }
+
+  @Test
   void setsLimitsAndListsAndClosesOrders() {
     runCommand(
             "set-limit --book EQ-1 --gross 90000 --max-order 40000 --collar 2.5% --position"

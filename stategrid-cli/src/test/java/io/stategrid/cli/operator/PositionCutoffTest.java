@@ -122,7 +122,7 @@ final class PositionCutoffTest {
     bookTrade(7, 1, Instant.now());
     assertEquals(RiskStatus.APPLIED, checkBook(1));
 
-    bookTrade(7, 5, 30);
+    bookTrade(7, 5, getTime(60).plusMillis(100));
     assertQuantities("7: quantity=106 ");
     assertEquals(RiskStatus.HALTED, checkBook(1));
   }

@@ -17,4 +17,4 @@
 
 **Cost.** A live holder sees the lost headroom at its next read, within 100 ms, and returns its allowance. A book with such instruments can limit the effect by a smaller `maxAmount`.
 
-**Test.** None; `AllowanceProcessorsTest.silentAllowanceCountsWithLargestRiseOfAnyMark` asserts the rule.
+**Test.** `KnownOrderIssuesTest.riseOfUntradedInstrumentRefusesNoOrder`, expected to fail.

@@ -29,10 +29,13 @@ public record TableDeclaration(
     return name.equals(other.name) && isCopied == other.isCopied && layout.includes(other.layout);
   }
 
-  /** Returns whether this table keeps a row for longer than {@code other} does. */
+  /**
+   * Returns whether this table keeps a row for longer than {@code other} does, in a way that {@code
+   * set-retention} can reverse. That command gives no copied table its first retention.
+   */
   boolean outlasts(TableDeclaration other) {
     return other.retention != null
-        && (retention == null || retention.compareTo(other.retention) > 0);
+        && (retention == null ? !isCopied : retention.compareTo(other.retention) > 0);
   }
 
   TableDeclaration withRetention(@Nullable Duration newRetention) {

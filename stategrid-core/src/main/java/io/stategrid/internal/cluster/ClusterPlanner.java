@@ -94,7 +94,9 @@ final class ClusterPlanner {
     }
     ClusterState state =
         OwnerEligibility.planOwnership(
-            committed, MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner));
+            committed,
+            MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner),
+            isRestarted || isAwaitingRestarts);
     updateRestartWait(state, isRestarted, nowNs);
     Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
     if (state.isRolledBack() && acceptedIds.size() == state.assignments().size()) {

@@ -73,6 +73,10 @@ final class Discovery {
     if (isOwnCluster && expelIfDiverged(heartbeat)) {
       return;
     }
+    if (!isOwnCluster && isUnlistedInFormerCluster(message.clusterId(), sender)) {
+      // SplitBrainGuard knows no address of it, and ends it once it answers.
+      channel.send(sender.address(), MessageType.CLUSTER_CHECK, _ -> {});
+    }
     String refusal = isOwnCluster ? findRefusal(sender) : "";
     boolean isCompatible =
         isOwnCluster
@@ -210,6 +214,13 @@ final class Discovery {
         && heartbeats.hasState()
         && view.decodeRecord(accepted).formerClusters().stream()
             .anyMatch(former -> former.includes(clusterId, sender.nodeId()));
+  }
+
+  private boolean isUnlistedInFormerCluster(long clusterId, Member sender) {
+    ClusterRecord record = view.getRecord();
+    return record != null
+        && record.formerClusters().stream().anyMatch(former -> former.clusterId() == clusterId)
+        && !isFormerCluster(clusterId, sender);
   }
 
   private void observeNode(NodeLocation location, long nowNs) {

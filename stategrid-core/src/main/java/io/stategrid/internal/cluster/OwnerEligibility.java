@@ -18,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Owners that are absent count while too few others are admitted to serve calls, so a cluster
  * that restarts remembers its processors. A cluster with no owner left, or with no partition
- * assigned, requires what at least half of its would-be owners have.
+ * assigned, requires what at least half of its would-be owners have. So does one whose absent
+ * owners are a minority that has missed the restart.
  */
 final class OwnerEligibility {
   private OwnerEligibility() {}
 
-  /** Returns {@code next} with the ownership of its new and its ineligible members decided. */
-  static ClusterState planOwnership(ClusterState committed, ClusterState next) {
+  /**
+   * Returns {@code next} with the ownership of its new and its ineligible members decided.
+   *
+   * @param isAwaitingRestarts whether absent owners are expected to start shortly
+   */
+  static ClusterState planOwnership(
+      ClusterState committed, ClusterState next, boolean isAwaitingRestarts) {
     Predicate<Member> isUndecided =
         member ->
             member.ownership() != Ownership.NONE
@@ -36,7 +42,9 @@ final class OwnerEligibility {
       return next;
     }
     ClusterState planned = applyRequirement(findRequiredIds(committed, next), next, isUndecided);
-    return hasOwner(planned) ? planned : applyRequirement(findMajorityIds(next), next, isUndecided);
+    return hasOwner(planned) && (isAwaitingRestarts || !hasOnlyAbsentMinority(planned))
+        ? planned
+        : applyRequirement(findMajorityIds(next), next, isUndecided);
   }
 
   /** Returns why {@code member} of {@code state} is ineligible, or null if it is not. */
@@ -108,6 +116,19 @@ final class OwnerEligibility {
     return requiredIds.stream()
         .filter(id -> Collections.binarySearch(member.processorIds(), id) < 0)
         .toList();
+  }
+
+  /** Returns whether every owner is absent, and more holders of replicas wait to become owners. */
+  private static boolean hasOnlyAbsentMinority(ClusterState state) {
+    List<Member> owners = state.members().stream().filter(Member::ownPartitions).toList();
+    return owners.stream().noneMatch(Member::hasCallerId)
+        && state.members().stream()
+                .filter(
+                    member -> member.ownership() == Ownership.INELIGIBLE && member.hasCallerId())
+                .filter(member ->
+                    state.assignments().stream().anyMatch(row -> row.hasNode(member.nodeId())))
+                .count()
+            > owners.size();
   }
 
   private static boolean hasOwner(ClusterState state) {

@@ -49,11 +49,16 @@ final class VoterPlanner {
     List<Member> candidates = new ArrayList<>();
     List<Member> impairedVoters = new ArrayList<>();
     List<Member> healthyVoters = new ArrayList<>();
+    List<Member> leavingVoters = new ArrayList<>();
     for (Voter voter : voters) {
       Member member = state.findMemberByNodeId(voter.nodeId());
-      if (member == null
-          || !member.hasCallerId()
-          || detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
+      if (member == null || !member.hasCallerId()) {
+        continue;
+      }
+      if (detector.getLeaveDurationNs(member.memberId()) >= LEAVE_GRACE_NS) {
+        if (isHandingOver(state, member, detector)) {
+          leavingVoters.add(member);
+        }
         continue;
       }
       if (detector.isReplaceable(member.memberId()) || isDegraded(member, detector)) {
@@ -78,7 +83,11 @@ final class VoterPlanner {
     removeDuplicateDirectories(candidates, nonVoters, detector);
     candidates.addAll(nonVoters);
 
-    List<Member> chosen = chooseMembers(candidates, impairedVoters, voters.size());
+    List<Member> chosen = chooseMembers(candidates, impairedVoters, voters.size(), detector);
+    // Without this vote, one pause of another voter would end the handover.
+    if (chosen.size() == MIN_GROUP_SIZE) {
+      leavingVoters.forEach(member -> ReplicaSet.addOnNewHost(chosen, member, SMALL_GROUP_SIZE));
+    }
     // A third voter with a degraded link is better than none.
     if (chosen.size() == MIN_GROUP_SIZE) {
       degradedMembers.forEach(member -> ReplicaSet.addOnNewHost(chosen, member, SMALL_GROUP_SIZE));
@@ -111,6 +120,15 @@ final class VoterPlanner {
             || responsiveCount <= planned.size() / 2
         ? voters
         : planned;
+  }
+
+  /** Returns whether a leaving member can vote, and has replicas that the other hosts will take. */
+  private static boolean isHandingOver(
+      ClusterState state, Member member, FailureDetector detector) {
+    return !detector.isReplaceable(member.memberId())
+        && !isDegraded(member, detector)
+        && Availability.countOwnerHosts(state) > state.requiredBackups()
+        && state.assignments().stream().anyMatch(row -> row.hasNode(member.nodeId()));
   }
 
   private static boolean isDegraded(Member member, FailureDetector detector) {
@@ -188,12 +206,22 @@ final class VoterPlanner {
 
   /** Takes the earliest {@code candidates} on distinct hosts. */
   private static List<Member> chooseMembers(
-      List<Member> candidates, List<Member> impairedVoters, int currentSize) {
+      List<Member> candidates,
+      List<Member> impairedVoters,
+      int currentSize,
+      FailureDetector detector) {
     List<Member> chosen = new ArrayList<>();
     candidates.forEach(member -> ReplicaSet.addOnNewHost(chosen, member, LARGE_GROUP_SIZE));
     if (currentSize >= REDUCED_LARGE_GROUP_SIZE) {
-      impairedVoters.forEach(
-          member -> ReplicaSet.addOnNewHost(chosen, member, REDUCED_LARGE_GROUP_SIZE));
+      // An absent voter is removed within seconds. One that runs but cannot vote would stay for
+      // good, and three others tolerate a crash only without it.
+      boolean hasSmallGroup = chosen.size() == SMALL_GROUP_SIZE;
+      impairedVoters.stream()
+          .filter(member ->
+              !hasSmallGroup
+                  || detector.isReplaceable(member.memberId())
+                  || !detector.isImpaired(member.memberId()))
+          .forEach(member -> ReplicaSet.addOnNewHost(chosen, member, REDUCED_LARGE_GROUP_SIZE));
     } else if (chosen.size() == REDUCED_LARGE_GROUP_SIZE) {
       chosen.removeLast(); // A small group grows only when there are hosts for a large one.
     }

@@ -33,6 +33,10 @@ final class CopyDirectory {
   private final MemberContext context;
   private final Platform platform;
   private final CopyLayout layout;
+
+  /** A hash of the key's other parts than the cluster id. Its high bits start each mapping id. */
+  private final long mappingPrefix;
+
   private final List<KnownCopy> copies = new ArrayList<>();
 
   /** Copies that have ended. Their files stay listed until their writers have closed them too. */
@@ -50,13 +54,24 @@ final class CopyDirectory {
     this.context = context;
     this.platform = platform;
     this.layout = layout;
+    long hash = mixBits(mixBits(CopyLayout.VERSION) + layout.getPartitionCount());
+    mappingPrefix = mixBits(hash + context.getTableFilter().computeFingerprint());
   }
 
-  /** Computes the key. The first call must precede any use of a shared copy. */
+  /**
+   * Computes the key. The first call must precede any use of a shared copy. A recovery of the
+   * voters changes the id, and a writer that follows it gives its copy the new key, which later
+   * members look for.
+   */
   void setClusterId(long clusterId) {
-    if (key == 0) {
-      long hash = mixBits(mixBits(clusterId + CopyLayout.VERSION) + layout.getPartitionCount());
-      key = mixBits(hash + context.getTableFilter().computeFingerprint()) | 1;
+    long previousKey = key;
+    key = mixBits(mappingPrefix + mixBits(clusterId)) | 1;
+    for (KnownCopy known : copies) {
+      if (key != previousKey
+          && known.memory != null
+          && known.copy.getHeaderWord(CopyLayout.KEY) == previousKey) {
+        publishCopy(known.memory);
+      }
     }
   }
 
@@ -97,7 +112,7 @@ final class CopyDirectory {
       closedIds.removeIfLong(closed -> Arrays.stream(mappingIds).noneMatch(id -> id == closed));
     }
     for (long mappingId : mappingIds) {
-      if (((mappingId ^ key) & KEY_MASK) != 0
+      if (((mappingId ^ mappingPrefix) & KEY_MASK) != 0
           || isMapped(mappingId)
           || closedIds.contains(mappingId)) {
         continue;
@@ -142,7 +157,7 @@ final class CopyDirectory {
    */
   KnownCopy createCopy(long term) {
     long mappingId =
-        (key & KEY_MASK) | (mixBits(context.getMemberId() + ++createdCount) & ~KEY_MASK);
+        (mappingPrefix & KEY_MASK) | (mixBits(context.getMemberId() + ++createdCount) & ~KEY_MASK);
     CopyMemory memory =
         term == KnownCopy.PRIVATE_TERM
             ? CopyMemory.createPrivate(platform, layout.getLength())

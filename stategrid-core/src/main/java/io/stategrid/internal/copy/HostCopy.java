@@ -101,9 +101,9 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
       if (newState.findMember(context.getMemberId()) == null) {
         return;
       }
-      directory.setClusterId(clusterId);
       lastCheckNs = context.getNowNs();
     }
+    directory.setClusterId(clusterId);
     state = newState;
     nextCheckNs = Long.MIN_VALUE;
     if (!prefersShared) {

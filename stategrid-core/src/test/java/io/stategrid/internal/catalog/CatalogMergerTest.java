@@ -132,6 +132,19 @@ final class CatalogMergerTest {
   }
 
   @Test
+  void restartAdoptsNoRemovalOfCopiedTablesRetention() {
+    Catalog expiring =
+        createCatalog(
+            builder -> builder.addTable(Table.of("quotes", Order.class, Duration.ofHours(1))));
+    Consumer<GridConfig.Builder> build =
+        builder -> builder.addTable(Table.of("quotes", Order.class));
+    Catalog adopted = CatalogMerger.adoptSettings(expiring, createCatalog(build));
+
+    assertEquals(expiring, adopted);
+    assertConflict(adopted, build, "table quotes", "retention=3600s");
+  }
+
+  @Test
   void refusesTwoNamesWithOneId() {
     List<String> tableNames =
         Declarations.findCollidingNames(name -> Identifiers.computeTableId(name, true));

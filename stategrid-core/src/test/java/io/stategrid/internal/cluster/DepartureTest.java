@@ -47,6 +47,23 @@ final class DepartureTest {
   }
 
   @Test
+  void pauseOfLoadingMemberDoesNotEndHandover() {
+    FakeCluster cluster = FakeCluster.startCluster(2, 1);
+    Node loading = cluster.addProcess(2);
+    loading.snapshotDurationMs = 5_000;
+    loading.start();
+    cluster.waitUntil(() -> cluster.getVoters().size() == 3, 3_000);
+    Node leaver = cluster.processes.getFirst();
+    leaver.agent.requestLeave();
+    cluster.runFor(800);
+    loading.pauseEndMs = (int) (cluster.getTimeNs() / 1_000_000) + 2_000;
+    cluster.waitUntil(() -> leaver.agent == null, 60_000);
+
+    assertEquals(0, cluster.countReplicas(leaver));
+    assertEquals(2, cluster.getVoters().size());
+  }
+
+  @Test
   void movedVoterLeavesOnlyAfterItsPredecessorsVoteHasMoved() {
     FakeCluster cluster = FakeCluster.startCluster(4, 1);
     Node coordinator = cluster.getCoordinator();

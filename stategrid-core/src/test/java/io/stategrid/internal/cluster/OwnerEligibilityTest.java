@@ -143,6 +143,18 @@ final class OwnerEligibilityTest {
     cluster.processes.forEach(this::assertOwner);
   }
 
+  @Test
+  void fullRestartOnTheNextVersionNeedsNoAbsentOwner() {
+    cluster.startAll();
+    List<Node> started = cluster.getVoters();
+    fixture.stopCluster();
+    fixture.setDeclarations(registerVersions(2));
+    started.forEach(Node::start);
+    cluster.waitUntil(cluster::isServing, 15_000);
+
+    started.forEach(this::assertOwner);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void memberWithoutProcessorsDoesNotBecomeAnOwnerOfANewCluster(int index) {

@@ -90,6 +90,20 @@ final class VoterPlacementTest {
   }
 
   @Test
+  void groupOfFourDropsStalledVoterAndToleratesCrash() {
+    FakeCluster cluster = FakeCluster.startCluster(5, 1);
+    cluster.processes.get(4).kill();
+    cluster.runFor(7_000);
+    assertEquals(4, cluster.getVoters().size());
+    stallStorage(cluster, cluster.processes.get(3));
+    assertEquals(Set.copyOf(cluster.processes.subList(0, 3)), Set.copyOf(cluster.getVoters()));
+
+    Node crashed = cluster.processes.getFirst();
+    crashed.kill();
+    cluster.waitUntil(() -> cluster.countPrimaries(crashed) == 0, 5_000);
+  }
+
+  @Test
   void stalledVoterIsReplacedByMemberOnFreeHost() {
     FakeCluster cluster = FakeCluster.startCluster(4, 1);
     Node stalled = cluster.getVoters().getLast();

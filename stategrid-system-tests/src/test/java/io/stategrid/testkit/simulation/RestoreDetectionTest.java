@@ -103,6 +103,59 @@ class RestoreDetectionTest {
   }
 
   @Test
+  void clientThatRecoveredStateDoesNotListEnds() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      var backups = copyDisks(grid, servers);
+      backups.replaceAll((_, disk) -> disk.copyFiles());
+      SimulatedProcess client = startClient(grid);
+      var isolation =
+          grid.cluster
+              .getNetwork()
+              .dropPackets(packet -> packet.crossesBoundaryOf(client.getHost()));
+      servers.forEach(SimulatedProcess::kill);
+      startOnBackups(grid, backups, Duration.ZERO);
+      recoverServers(grid, servers);
+
+      isolation.remove();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      assertFalse(client.isRunning());
+    }
+  }
+
+  @Test
+  void clientThatStartsAfterRecoverySharesCopyOfItsHost() {
+    try (CounterCluster grid = createCluster(1, 3)) {
+      List<SimulatedProcess> servers = grid.getVoters();
+      SimulatedProcess writer = startClient(grid);
+      SimulatedProcess standby = startClient(grid, writer.getHost().addProcess());
+      grid.assertIncrementReturns(writer, 1);
+      servers.subList(1, 3).forEach(SimulatedProcess::kill);
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      grid.cluster.addHost(1).getProcesses().forEach(SimulatedProcess::start);
+      recoverServers(grid, grid.cluster.getRunningProcesses());
+      List<SimulatedProcess> clients =
+          List.of(
+              writer,
+              standby,
+              startClient(grid, writer.getHost().addProcess()),
+              startClient(grid, writer.getHost().addProcess()));
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertEquals(
+          2, clients.stream().filter(client -> client.getNode().getHostCopy().isWriting()).count());
+    }
+  }
+
+  private static void recoverServers(CounterCluster grid, List<SimulatedProcess> processes) {
+    for (int step = 0; step < 4; step++) {
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      SimulatedOperator.continueLossAcceptance(processes);
+    }
+    grid.cluster.runUntil(processes.getFirst()::isReady, TIMEOUT);
+  }
+
+  @Test
   void restoredOwnerWithoutVoteIsNotRefusedAsNewer() {
     try (CounterCluster grid = createCluster(1, 3)) {
       grid.addVoterProcesses();

@@ -1,12 +1,14 @@
 package io.stategrid.fix;
 
 import io.stategrid.risk.ReportType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
@@ -24,45 +26,45 @@ import quickfix.field.TradeReportRefID;
 import quickfix.field.TransactTime;
 
 /**
- * Gives each bust and correction among a reply's TradeCaptureReports the ExecRefID of its trade.
- * FIX 4.4 does not define that tag for them: they name an earlier report in TradeReportRefID, or
- * repeat its ExecID. An entry that stays without an ExecRefID cannot be read.
+ * Gives each bust and correction among a reply's TradeCaptureReports the ExecRefID and TradeDate of
+ * its trade. In FIX 4.4 they name an earlier report in TradeReportRefID, or repeat its ExecID. Both
+ * ids may restart each day. An entry that stays without an ExecRefID cannot be read.
  */
 final class TradeCaptureEntries {
   /** No amendment changes these tags of its trade. */
   private static final List<Integer> TERM_TAGS =
-      List.of(Account.FIELD, SecurityID.FIELD, Side.FIELD);
+      List.of(Account.FIELD, SecurityID.FIELD, MultiLegReportingType.FIELD, OrderID.FIELD);
 
-  /** An amendment takes these tags from its trade. */
   private static final List<Integer> INHERITED_TAGS =
-      List.of(
-          Account.FIELD,
-          SecurityID.FIELD,
-          Side.FIELD,
-          TradeDate.FIELD,
-          OrderID.FIELD,
-          ClOrdID.FIELD,
-          MultiLegReportingType.FIELD);
+      Stream.concat(TERM_TAGS.stream(), Stream.of(Side.FIELD, TradeDate.FIELD)).toList();
 
-  private final Map<String, VenueReport> entriesByReportId = new HashMap<>();
-  private final Map<List<@Nullable String>, VenueReport> tradesByKey = new HashMap<>();
-  private final Map<VenueReport, Integer> amendmentCountsByTrade = new IdentityHashMap<>();
+  /** A trade and its amendments so far. */
+  private static final class TradeHistory {
+    /** The trade's entry, or that of its first listed amendment. */
+    final FixFields first;
+
+    final String tradeId;
+    final List<BigDecimal> quantities = new ArrayList<>();
+    int amendmentCount;
+
+    TradeHistory(FixFields first, String tradeId) {
+      this.first = first;
+      this.tradeId = tradeId;
+    }
+  }
+
+  private final Map<String, Set<TradeHistory>> historiesByReportId = new HashMap<>();
+  private final Map<String, Set<TradeHistory>> historiesByExecutionId = new HashMap<>();
   private final List<VenueReport> entries = new ArrayList<>();
   private final List<Long> unresolvedTimesMs = new ArrayList<>();
 
+  /** {@code reply} has the oldest entry first. */
   TradeCaptureEntries(List<VenueReport> reply) {
     for (VenueReport entry : reply) {
       try {
-        indexEntry(entry);
+        entries.add(entry.isDropCopy() ? entry : resolveEntry(entry));
       } catch (IllegalArgumentException _) {
-        // Reading the entry for its book throws again.
-      }
-    }
-    for (VenueReport entry : reply) {
-      try {
-        entries.addAll(resolveEntry(entry));
-      } catch (IllegalArgumentException _) {
-        entries.add(entry);
+        entries.add(entry); // Reading it for its book throws again.
       }
     }
   }
@@ -71,82 +73,124 @@ final class TradeCaptureEntries {
     return entries;
   }
 
-  /** Returns the earliest TransactTime of an amendment whose trade the reply does not list. */
+  /** Returns the earliest TransactTime of an amendment whose trade may precede the reply. */
   OptionalLong findUnresolvedTimeMs() {
     return unresolvedTimesMs.stream().mapToLong(Long::longValue).min();
   }
 
-  private void indexEntry(VenueReport entry) {
-    String reportId = entry.fields().findValue(TradeReportID.FIELD);
-    if (reportId != null) {
-      entriesByReportId.putIfAbsent(reportId, entry);
-    }
-    if (entry.getType() == ReportType.TRADE) {
-      tradesByKey.putIfAbsent(createKey(entry), entry);
-    }
-  }
-
-  private List<VenueReport> resolveEntry(VenueReport entry) {
+  private VenueReport resolveEntry(VenueReport entry) {
     FixFields fields = entry.fields();
-    if (!entry.isAmendment() || fields.hasTag(ExecRefID.FIELD)) {
-      return List.of(entry);
+    if (!entry.isAmendment()) {
+      addVersion(new TradeHistory(fields, fields.getValue(ExecID.FIELD)), fields);
+      return entry;
     }
-    List<VenueReport> versions = listEarlierVersions(entry);
-    if (versions.isEmpty()) {
+    boolean isBust = entry.getType() == ReportType.BUST;
+    TradeHistory history = findHistory(entry);
+    // The grid refuses a correction of a trade that it does not know, but reverses a bust's.
+    if (history == null
+        ? isBust || !fields.hasTag(ExecRefID.FIELD)
+        : !hasTradeDate(fields, history)) {
       unresolvedTimesMs.add(entry.getTimeMs(TransactTime.FIELD));
-      return List.of(entry);
     }
-    VenueReport trade = versions.getLast();
-    Map<Integer, String> values = new HashMap<>();
-    INHERITED_TAGS.stream()
-        .filter(trade.fields()::hasTag)
-        .forEach(tag -> values.put(tag, trade.fields().getValue(tag)));
-    if (entry.getType() == ReportType.CORRECTION
-        && TERM_TAGS.stream()
-            .anyMatch(tag -> fields.hasTag(tag) && !fields.getValue(tag).equals(values.get(tag)))) {
-      // It moves the trade, so it is unreadable in the trade's book and in its own.
-      return List.of(entry, entry.withValues(values));
+    if (history == null) {
+      if (!fields.hasTag(ExecRefID.FIELD)) {
+        // It may move a trade to another book, so it is unreadable in that trade's book too.
+        getHistories(historiesByReportId, fields, TradeReportRefID.FIELD)
+            .forEach(
+                named -> entries.add(entry.withValues(copyTags(named, List.of(Account.FIELD)))));
+      } else if (!isBust) {
+        addVersion(new TradeHistory(fields, fields.getValue(ExecRefID.FIELD)), fields);
+      }
+      return entry;
     }
-    if (!fields.hasTag(LastQty.FIELD) && entry.getType() == ReportType.BUST) {
-      values.put(LastQty.FIELD, versions.getFirst().fields().getValue(LastQty.FIELD));
+    Map<Integer, String> values = copyTags(history, INHERITED_TAGS);
+    if (!fields.hasTag(ClOrdID.FIELD)) {
+      values.putAll(copyTags(history, List.of(ClOrdID.FIELD)));
     }
-    String tradeId = trade.fields().getValue(trade.isAmendment() ? ExecRefID.FIELD : ExecID.FIELD);
-    values.put(ExecRefID.FIELD, tradeId);
-    int amendmentNumber = amendmentCountsByTrade.merge(trade, 1, Integer::sum);
-    String executionId = fields.findValue(ExecID.FIELD);
-    if (executionId == null
-        || versions.stream()
-            .anyMatch(version -> version.fields().hasValue(ExecID.FIELD, executionId))) {
-      values.put(ExecID.FIELD, tradeId + "#" + amendmentNumber);
+    history.amendmentCount++;
+    if (!fields.hasTag(ExecRefID.FIELD)) {
+      values.put(ExecRefID.FIELD, history.tradeId);
+      if (!fields.hasTag(ExecID.FIELD)
+          || getHistories(historiesByExecutionId, fields, ExecID.FIELD).contains(history)) {
+        values.put(ExecID.FIELD, history.tradeId + "#" + history.amendmentCount);
+      }
     }
-    return List.of(entry.withValues(values));
+    if (!isBust) {
+      addVersion(history, fields);
+    } else if (!fields.hasTag(LastQty.FIELD) || history.quantities.contains(getQuantity(fields))) {
+      // If the position file has the trade, the grid reverses this quantity.
+      values.put(LastQty.FIELD, history.quantities.getLast().toPlainString());
+    }
+    return entry.withValues(values);
   }
 
-  /**
-   * Returns the entries that {@code amendment} supersedes, newest first, up to a trade or an entry
-   * with an ExecRefID. The result is empty if the reply lacks one of them.
-   */
-  private List<VenueReport> listEarlierVersions(VenueReport amendment) {
-    List<VenueReport> versions = new ArrayList<>();
-    VenueReport version = amendment;
-    do {
-      VenueReport referenced =
-          entriesByReportId.get(version.fields().findValue(TradeReportRefID.FIELD));
-      version = referenced != null ? referenced : tradesByKey.get(createKey(version));
-      if (version == null) {
-        return List.of();
-      }
-      if (version.getType() == ReportType.BUST || versions.contains(version)) {
-        throw new IllegalArgumentException("TradeReportRefID must name a trade or a correction");
-      }
-      versions.add(version);
-    } while (version.isAmendment() && !version.fields().hasTag(ExecRefID.FIELD));
-    return versions;
+  /** Returns the only trade that fits the amendment, on its TradeDate or else before; or null. */
+  private @Nullable TradeHistory findHistory(VenueReport amendment) {
+    FixFields fields = amendment.fields();
+    List<TradeHistory> candidates =
+        fields.hasTag(ExecRefID.FIELD)
+            ? listMatches(amendment, historiesByExecutionId, ExecRefID.FIELD)
+            : listMatches(amendment, historiesByReportId, TradeReportRefID.FIELD);
+    if (candidates.isEmpty() && !fields.hasTag(ExecRefID.FIELD)) {
+      candidates = listMatches(amendment, historiesByExecutionId, ExecID.FIELD);
+    }
+    List<TradeHistory> sameDay =
+        candidates.stream().filter(history -> hasTradeDate(fields, history)).toList();
+    candidates = sameDay.isEmpty() ? candidates : sameDay;
+    return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 
-  private static List<@Nullable String> createKey(VenueReport entry) {
-    return Stream.of(ExecID.FIELD, TradeDate.FIELD, SecurityID.FIELD, Side.FIELD)
-        .map(entry.fields()::findValue)
+  private static List<TradeHistory> listMatches(
+      VenueReport amendment, Map<String, Set<TradeHistory>> index, int idTag) {
+    FixFields fields = amendment.fields();
+    String tradeDate = fields.findValue(TradeDate.FIELD);
+    return getHistories(index, fields, idTag).stream()
+        .filter(history ->
+            TERM_TAGS.stream().allMatch(tag -> agreesInTag(fields, history, tag))
+                && (TradeReportTypes.isReversal(fields) || agreesInTag(fields, history, Side.FIELD))
+                && (tradeDate == null
+                    || history.first.getValue(TradeDate.FIELD).compareTo(tradeDate) <= 0))
         .toList();
+  }
+
+  private void addVersion(TradeHistory history, FixFields version) {
+    history.quantities.add(getQuantity(version));
+    indexHistory(historiesByReportId, version.findValue(TradeReportID.FIELD), history);
+    indexHistory(historiesByExecutionId, version.findValue(ExecID.FIELD), history);
+    indexHistory(historiesByExecutionId, history.tradeId, history);
+  }
+
+  private static void indexHistory(
+      Map<String, Set<TradeHistory>> index, @Nullable String id, TradeHistory history) {
+    if (id != null) {
+      index.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(history);
+    }
+  }
+
+  private static Set<TradeHistory> getHistories(
+      Map<String, Set<TradeHistory>> index, FixFields fields, int idTag) {
+    return index.getOrDefault(fields.findValue(idTag), Set.of());
+  }
+
+  private static boolean agreesInTag(FixFields amendment, TradeHistory history, int tag) {
+    return !amendment.hasTag(tag)
+        || !history.first.hasTag(tag)
+        || history.first.hasValue(tag, amendment.getValue(tag));
+  }
+
+  private static boolean hasTradeDate(FixFields amendment, TradeHistory history) {
+    return amendment.hasValue(TradeDate.FIELD, history.first.getValue(TradeDate.FIELD));
+  }
+
+  private static BigDecimal getQuantity(FixFields fields) {
+    return fields.getDecimal(LastQty.FIELD).stripTrailingZeros();
+  }
+
+  private static Map<Integer, String> copyTags(TradeHistory history, List<Integer> tags) {
+    Map<Integer, String> values = new HashMap<>();
+    tags.stream()
+        .filter(history.first::hasTag)
+        .forEach(tag -> values.put(tag, history.first.getValue(tag)));
+    return values;
   }
 }

@@ -11,6 +11,12 @@ import quickfix.field.TradeReportType;
 
 /** Combines the three optional fields that state what a TradeCaptureReport does to its trade. */
 final class TradeReportTypes {
+  // The values of TradeReportTransType.
+  private static final int NEW = 0;
+  private static final int CANCEL = 1;
+  private static final int REPLACE = 2;
+  private static final int REVERSE = 4;
+
   private static final int LOCKED_IN_TRADE_BREAK = 7;
 
   private TradeReportTypes() {}
@@ -56,11 +62,17 @@ final class TradeReportTypes {
     return types.isEmpty() ? ReportType.TRADE : types.iterator().next();
   }
 
+  /** A reversal may have the opposite side of its trade. */
+  static boolean isReversal(FixFields report) {
+    return report.hasTag(TradeReportTransType.FIELD)
+        && report.getInt(TradeReportTransType.FIELD) == REVERSE;
+  }
+
   private static ReportType convertTransactionType(int value) {
     return switch (value) {
-      case 0 -> ReportType.TRADE; // New
-      case 1, 4 -> ReportType.BUST; // Cancel, Reverse
-      case 2 -> ReportType.CORRECTION; // Replace
+      case NEW -> ReportType.TRADE;
+      case CANCEL, REVERSE -> ReportType.BUST;
+      case REPLACE -> ReportType.CORRECTION;
       default ->
           throw new IllegalArgumentException(
               "TradeReportTransType=" + value + " is no trade, bust or correction");

@@ -366,8 +366,8 @@ final class VenueReport {
     if (isAmendment()) {
       if (isTradeCapture() && !fields.hasTag(ExecRefID.FIELD)) {
         throw new IllegalArgumentException(
-            "TradeReportRefID must name a listed trade, or a correction of one, with the same"
-                + " Account, SecurityID and Side");
+            "TradeReportRefID must name one listed trade or correction with the same"
+                + " Account, SecurityID, Side and OrderID");
       }
       builder.setReferenceId(fields.getValue(ExecRefID.FIELD));
     }

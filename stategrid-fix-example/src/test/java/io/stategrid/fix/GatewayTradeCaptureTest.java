@@ -1,5 +1,6 @@
 package io.stategrid.fix;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.DataDictionary;
 
 /** The venue's TradeCaptureReports and acknowledgements have only the fields of FIX 4.4. */
 class GatewayTradeCaptureTest extends VenueModelFixture {
@@ -45,6 +47,7 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
     "487=4|572=R1|17=E2|54=2, 0",
     "487=1|572=R1, 0",
     "487=1, 0",
+    "150=H|19=E1|17=E2|75=20990101, 0",
     "487=2|572=R1|17=E2|32=60, 60",
     "487=2|572=R1|32=60, 60",
     "856=5|572=R1|17=|32=60, 60"
@@ -60,6 +63,35 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
     assertTrading(expectedQuantity, 0);
     skipNumber();
     assertTrading(expectedQuantity, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"48=8", "48=7"})
+  void bustNamesTradeOfItsDayIfReportIdsRestart(String instrumentField) throws Exception {
+    addTradeReport(Duration.ofSeconds(2), "571=1|75=20270107");
+    addTradeReport(Duration.ofSeconds(1), "571=1|75=20270108|32=5|" + instrumentField);
+    addTradeReport(Duration.ZERO, "571=2|572=1|487=1|17=E2|75=20270108|32=5|" + instrumentField);
+    startGateway();
+    assertTrading(100, 0);
+    assertEquals(0, getQuantity(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"32=", "32=100"})
+  void bustHasQuantityOfNewestListedCorrection(String quantityField) {
+    addTradeReport(Duration.ofSeconds(2), "571=R1");
+    addTradeReport(Duration.ofSeconds(1), "571=R2|572=R1|487=2|32=10");
+    addTradeReport(Duration.ZERO, "571=R3|572=R1|487=1|" + quantityField);
+    DataDictionary dictionary = assertDoesNotThrow(() -> new DataDictionary("FIX44.xml"));
+    SessionNames names = new RiskClient(grid, MODEL, "unused", 0).getNames();
+    List<VenueReport> reply =
+        tradeReports.stream()
+            .map(report -> ("35=AE|" + report + "|").replace('|', '\u0001'))
+            .map(text -> new VenueReport(new FixFields(text, dictionary), names))
+            .toList();
+    assertEquals(
+        10,
+        new TradeCaptureEntries(reply).getEntries().getLast().createExecution("").tradeQuantity());
   }
 
   @Test
@@ -83,6 +115,7 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
         "487=1|572=R2",
         "487=3|572=R1",
         "856=1",
+        "487=1|572=R1|48=8",
         "572=R1",
         "487=1|572=R1|150=G",
         "487=2|572=R1|54=2"

@@ -33,7 +33,8 @@ class GatewayPipelineTest extends VenueModelFixture {
   /** The asynchronous updates of the selected processor, which have not reached the grid. */
   private final Queue<Runnable> heldUpdates = new ConcurrentLinkedQueue<>();
 
-  private final AtomicInteger sourceUpdateCount = new AtomicInteger();
+  private final AtomicInteger renewalCount = new AtomicInteger();
+  private volatile CompletableFuture<Void> renewalGate = CompletableFuture.completedFuture(null);
   private volatile String heldProcessor = "";
 
   @Test
@@ -65,20 +66,22 @@ class GatewayPipelineTest extends VenueModelFixture {
       session.resetOwnSequence(5_000_000);
     }
     awaitReconciliation();
-    int countBeforeRenewal = sourceUpdateCount.get();
-    waitUntil(() -> sourceUpdateCount.get() > countBeforeRenewal);
 
+    // The last poll before the reset lasts until a report is in flight.
+    renewalGate = new CompletableFuture<>();
+    waitUntil(() -> renewalGate.getNumberOfDependents() > 0);
     session.isResettingAtLogon = true;
     breakConnection();
     awaitDisconnection();
-    session.isAccepting = true;
-    waitUntil(() -> getLimit().unreconciledOrderCount() > 0);
-    waitUntil(() -> getLimit().unreconciledOrderCount() == 0);
+    restoreConnection();
+    awaitReconciliation();
     heldProcessor = REPORT_PROCESSOR;
     model.sendReport(order, "D", "");
-    int firstCount = sourceUpdateCount.get();
+    waitUntil(() -> heldUpdates.size() == 1);
+    int firstCount = renewalCount.get();
+    renewalGate.complete(null);
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-    while (sourceUpdateCount.get() < firstCount + 10) {
+    while (renewalCount.get() < firstCount + 6) {
       assertTrue(System.nanoTime() - deadlineNs < 0, "no lease was renewed for 60 s");
       model.sendReport(order, "D", "");
       waitUntil(() -> heldUpdates.size() == 2);
@@ -207,8 +210,9 @@ class GatewayPipelineTest extends VenueModelFixture {
             new Class<?>[] {Grid.class},
             (_, method, arguments) -> {
               if (method.getName().equals("updateAsync")
-                  && ((Processor<?, ?>) arguments[0]).getName().equals("risk.change_source")) {
-                sourceUpdateCount.incrementAndGet();
+                  && arguments[2].toString().contains("kind=RENEW")) {
+                renewalGate.join();
+                renewalCount.incrementAndGet();
               }
               if (!method.getName().equals("updateAsync")
                   || !((Processor<?, ?>) arguments[0]).getName().equals(heldProcessor)) {

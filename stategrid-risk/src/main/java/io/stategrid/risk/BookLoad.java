@@ -56,7 +56,7 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     CHECK_LOSS
   }
 
-  private static final int BATCH_HEADER_LENGTH = 7 * Long.BYTES;
+  private static final int BATCH_HEADER_LENGTH = 8 * Long.BYTES;
 
   /** The source that suspends a book while its quantities are replaced. */
   static final String SOURCE_NAME = "import";
@@ -193,6 +193,19 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
 
   MarkTimes decodeMarkTimes() {
     return new MarkTimes(getValue(5), getValue(6));
+  }
+
+  /** Says whether the prices of a result of {@link #loadPositions} are only those of trades. */
+  public BookLoad withUnmarkedPositions(boolean areUnmarked) {
+    return new BookLoad(
+        name,
+        runId,
+        kind,
+        ByteBuffer.wrap(arguments.clone()).putLong(7 * Long.BYTES, areUnmarked ? 1 : 0).array());
+  }
+
+  boolean hasUnmarkedPositions() {
+    return getValue(7) != 0;
   }
 
   boolean hasInvalidMarks() {

@@ -115,7 +115,8 @@ final class ImportFence {
                   isPartial,
                   load.hasInvalidMarks(),
                   load.decodeAssumedCutoff(),
-                  load.decodeMarkTimes()),
+                  load.decodeMarkTimes(),
+                  load.hasUnmarkedPositions()),
               result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {

@@ -24,7 +24,8 @@ final class LoadProcessors {
       boolean isPartial,
       boolean hasInvalidMarks,
       @Nullable AssumedCutoff assumedCutoff,
-      MarkTimes markTimes) {}
+      MarkTimes markTimes,
+      boolean hasUnmarkedPositions) {}
 
   private LoadProcessors() {}
 
@@ -113,13 +114,19 @@ final class LoadProcessors {
   static void loadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
     loadBatch(
-        context, arguments.get(), new Mode(false, 0, false, false, null, MarkTimes.NONE), result);
+        context,
+        arguments.get(),
+        new Mode(false, 0, false, false, null, MarkTimes.NONE, false),
+        result);
   }
 
   static void reloadPositions(
       ProcessorContext context, Value<LoadArguments> arguments, Value<LoadResult> result) {
     loadBatch(
-        context, arguments.get(), new Mode(true, 0, false, false, null, MarkTimes.NONE), result);
+        context,
+        arguments.get(),
+        new Mode(true, 0, false, false, null, MarkTimes.NONE, false),
+        result);
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
@@ -238,6 +245,12 @@ final class LoadProcessors {
       long quantity,
       long price,
       long sequence) {
+    if (mode.hasInvalidMarks()
+        && position.getLong(Position.MARK_SEQUENCE) != 0
+        && position.getLong(Position.MARK_PRICE) == price
+        && position.getLong(Position.QUANTITY) == quantity) {
+      return; // The file only repeats the price of the position's trade.
+    }
     long exportedTimeMs = mode.markTimes().exportedTimeMs();
     int writeSeconds =
         exportedTimeMs == 0
@@ -249,6 +262,14 @@ final class LoadProcessors {
     }
     if (mode.hasInvalidMarks()) {
       position.setBoolean(Position.IMPORTED, false);
+    }
+    if (mode.hasUnmarkedPositions()
+        && position.getLong(Position.MARK_PRICE) == price
+        && !position.getBoolean(Position.TICKED)) {
+      position.setBoolean(Position.IMPORTED, false);
+      position.setInt(Position.MARK_WRITE_SECONDS, 0);
+      position.setLong(Position.MARK_SEQUENCE, Math.max(1, sequence));
+      UnmarkedPositions.followPosition(context, position, true);
     }
   }
 

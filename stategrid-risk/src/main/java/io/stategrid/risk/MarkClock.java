@@ -41,6 +41,16 @@ public record MarkClock(long partitionTimeMs, long lastRebootTimeMs, long wallTi
     return Marks.toWallTimeMs(partitionTimeMs, wallTimeMs, position.markWriteSeconds());
   }
 
+  /** Returns whether a trade has opened the position, and no tick or import has valued it. */
+  public static boolean isUnmarked(long instrument, Position position) {
+    boolean lacksValue =
+        position.markPrice() == 0
+            ? position.markWriteSeconds() == 0
+                && (position.fillChecksum() != 0 || position.markSequence() != 0)
+            : position.markSequence() != 0 && !Firm.isNamed(instrument);
+    return position.quantity() != 0 && lacksValue;
+  }
+
   private static void reportClock(
       ProcessorContext context, Value<InstrumentArguments> unused, Value<MarkClock> result) {
     result.set(

@@ -15,6 +15,7 @@ public final class Book {
   private final LongArrayList items = new LongArrayList();
 
   private final BitSet invalidMarkIndexes = new BitSet();
+  private final BitSet unmarkedIndexes = new BitSet();
   private boolean hasOtherLimits;
   private @Nullable Long limit;
   private boolean isLimitAmbiguous;
@@ -127,6 +128,19 @@ public final class Book {
   /** Returns whether the price only values the position, and permits no order. */
   public boolean isMarkInvalid(int index) {
     return invalidMarkIndexes.get(index);
+  }
+
+  /** Returns whether only a trade has priced the position, so that its value is unknown. */
+  public boolean isUnmarked(int index) {
+    return unmarkedIndexes.get(index);
+  }
+
+  public void setLastPositionUnmarked() {
+    unmarkedIndexes.set(getPositionCount() - 1);
+  }
+
+  boolean hasUnmarkedPositions() {
+    return !unmarkedIndexes.isEmpty();
   }
 
   boolean hasInvalidMarks() {

@@ -26,6 +26,7 @@ enum Column {
   HAS_OTHER_LIMITS(0, "hasotherlimits"),
   LIMITS_CHECKSUM(0, "limitschecksum"),
   MARK_INVALID(0, "markinvalid"),
+  UNMARKED(0, "unmarked"),
   ROW_COUNT(0, "rowcount"),
   FILE_QUANTITY(0, "filequantity"),
   PRICE_DECIMAL_PLACES(0, "pricedecimalplaces"),

@@ -320,5 +320,8 @@ public final class PositionReader {
         holding.markPrice(),
         !fields.isEmpty(record, Column.MARK_INVALID)
             && fields.readFlag(record, Column.MARK_INVALID));
+    if (!fields.isEmpty(record, Column.UNMARKED) && fields.readFlag(record, Column.UNMARKED)) {
+      entry.book.setLastPositionUnmarked();
+    }
   }
 }

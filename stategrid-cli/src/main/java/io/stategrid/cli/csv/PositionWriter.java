@@ -66,14 +66,20 @@ public final class PositionWriter {
     boolean hasOtherLimits = books.stream().anyMatch(Book::hasOtherLimits);
     boolean hasState =
         hasOtherLimits || books.stream().anyMatch(book -> !getState(book).equals(BookState.NONE));
-    boolean hasInvalidMarks = books.stream().anyMatch(Book::hasInvalidMarks);
+    List<Column> markColumns = new ArrayList<>();
+    if (books.stream().anyMatch(Book::hasInvalidMarks)) {
+      markColumns.add(Column.MARK_INVALID);
+    }
+    if (books.stream().anyMatch(Book::hasUnmarkedPositions)) {
+      markColumns.add(Column.UNMARKED);
+    }
     writer.writeRecord(
         Stream.of(
                 Column.REQUIRED,
                 List.of(Column.LIMIT),
                 hasState ? Column.STATE : List.<Column>of(),
                 hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
-                hasInvalidMarks ? List.of(Column.MARK_INVALID) : List.<Column>of(),
+                markColumns,
                 names.hasInstruments() ? TERMS : List.<Column>of(),
                 limitsChecksum != 0 ? List.of(Column.LIMITS_CHECKSUM) : List.<Column>of(),
                 List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
@@ -86,8 +92,8 @@ public final class PositionWriter {
     totals.add(Long.toString(PositionFile.countExportedRows(books)));
     books.stream()
         .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
-        .forEachOrdered(book ->
-            writeBook(writer, names, book, hasState, hasOtherLimits, hasInvalidMarks, totals));
+        .forEachOrdered(
+            book -> writeBook(writer, names, book, hasState, hasOtherLimits, markColumns, totals));
   }
 
   private static void writeBook(
@@ -96,7 +102,7 @@ public final class PositionWriter {
       Book book,
       boolean hasState,
       boolean hasOtherLimits,
-      boolean hasInvalidMarks,
+      List<Column> markColumns,
       List<String> totals) {
     Long limit = book.getLimit();
     List<String> fields =
@@ -124,9 +130,7 @@ public final class PositionWriter {
       fields.add(formatFlag(book.hasOtherLimits()));
     }
     int flagIndex = fields.size();
-    if (hasInvalidMarks) {
-      fields.add("");
-    }
+    markColumns.forEach(_ -> fields.add(""));
     int termsIndex = fields.size();
     if (names.hasInstruments()) {
       fields.addAll(List.of("", "", "", "", "", names.getBaseCurrency()));
@@ -155,8 +159,13 @@ public final class PositionWriter {
             Collections.copy(
                 fields.subList(termsIndex, fields.size()), formatTerms(names, instrument));
           }
-          if (hasInvalidMarks) {
-            fields.set(flagIndex, formatFlag(book.isMarkInvalid(index)));
+          for (Column column : markColumns) {
+            fields.set(
+                flagIndex + markColumns.indexOf(column),
+                formatFlag(
+                    column == Column.UNMARKED
+                        ? book.isUnmarked(index)
+                        : book.isMarkInvalid(index)));
           }
           writer.writeRecord(fields);
         });

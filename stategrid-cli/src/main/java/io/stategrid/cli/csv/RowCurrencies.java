@@ -104,7 +104,12 @@ final class RowCurrencies {
         || rate.rate() < reference.rate() / 10
         || rate.rate() / 10 > reference.rate()) {
       throw new IllegalArgumentException(
-          "fx_rate=%s is beside prices in hundredths of %s, so it may be the value of a hundredth; pass the value of 1 %2$s, as --fx-rate %2$s=RATE"
+          (CurrencyCheck.isCurrency(currency)
+                  ? "fx_rate=%s is beside prices in hundredths of %s, so it may be the value of a"
+                        + " hundredth; pass the value of 1 %2$s, as --fx-rate %2$s=RATE"
+                  : "fx_rate=%s may be that of a whole currency of which %s is a fraction, because"
+                        + " it is no ISO 4217 code; pass the value of 1 %2$s, as --fx-rate"
+                        + " %2$s=RATE")
               .formatted(rate.decodeRate(), currency));
     }
   }
@@ -243,7 +248,10 @@ final class RowCurrencies {
               .formatted(rate.decodeRate(), currency, earlier.decodeRate()));
     }
     if (rate != null && !optionRates.containsKey(currency)) {
-      if (!hasMinorUnit(record)) {
+      // A code that ISO 4217 lacks, such as USC, may be a hundredth too.
+      boolean isWholeUnit =
+          layout.hasColumn(Column.FILE_QUANTITY) || CurrencyCheck.isCurrency(currency);
+      if (isWholeUnit && !hasMinorUnit(record)) {
         minorRateCurrencies.remove(currency);
       } else if (earlier == null) {
         minorRateCurrencies.add(currency);

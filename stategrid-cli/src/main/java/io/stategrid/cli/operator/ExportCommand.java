@@ -193,6 +193,9 @@ public final class ExportCommand extends ClusterCommand {
               : null;
       boolean isValid = clock != null && clock.isMarkValid(position, terms, stored.limit);
       book.addPosition(instrument, position.quantity(), position.markPrice(), !isValid);
+      if (MarkClock.isUnmarked(instrument, position)) {
+        book.setLastPositionUnmarked();
+      }
       if (clock != null
           && isValid
           && (book.getExportedMarkTimeMs() == 0

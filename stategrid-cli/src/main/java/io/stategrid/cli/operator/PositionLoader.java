@@ -90,12 +90,14 @@ final class PositionLoader {
             book.getInstrument(index), book.getQuantity(index), book.getMarkPrice(index));
         if (batch.isFull()
             || index == book.getPositionCount() - 1
-            || book.isMarkInvalid(index) != book.isMarkInvalid(index + 1)) {
+            || book.isMarkInvalid(index) != book.isMarkInvalid(index + 1)
+            || book.isUnmarked(index) != book.isUnmarked(index + 1)) {
           LoadArguments arguments =
               new LoadArguments(0, batch.takeArguments().positions(), elapsedSeconds);
           submitLoad(
               book.getId(),
               BookLoad.loadPositions(arguments, overwrites, cutoffMs, book.isMarkInvalid(index))
+                  .withUnmarkedPositions(book.isUnmarked(index))
                   .withAssumedCutoff(assumedCutoff)
                   .withMarkTimes(new MarkTimes(fileTimeMs, book.getExportedMarkTimeMs())),
               positions);

@@ -95,6 +95,7 @@ class RealFileTest {
           @,Ccy,fx_rate;1,X,1,70,GBX,1.9|--base-currency=JPY|may be the value of a hundredth
           @,Ccy;1,X,1,70,USD|--base-currency=USD;--fx-rate=EUR=1.1|the foreign currency of no row
           @,Ccy;1,X,1,70,EUR|--base-currency=USD;--fx-rate=EUR=1.1;--fx-rate=eur=1.2|currency=EUR twice
+          @,Ccy,FXRateToBase;1,X,1,450,USC,1|--base-currency=USD|pass the value of 1 USC
           @,Ccy;1,X,1,70,PENCE||if it is a currency, pass --base-currency
           @,Ccy,Type;1,CORN,10,450.25,USd,Future|--base-currency=USD|may not be worth
           @,Ccy,Point Value;1,CORN,10,450.25,USd,50|--base-currency=USD|may be in either unit

@@ -12,11 +12,14 @@ import io.stategrid.risk.FillArguments;
 import io.stategrid.risk.FxRate;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.MarkClock;
+import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
 import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.Statement;
+import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +84,28 @@ final class ExportStateTest {
     assertTrue(clock.isMarkValid(readPosition(other), null, null));
     assertEquals(rate, new Registry(grid).findFxRate("EUR"));
     assertEquals(rate, new Registry(otherGrid).findFxRate("EUR"));
+  }
+
+  @Test
+  void positionThatOnlyTradeHasPricedStaysUnmarkedInEachCluster() {
+    grid.update(
+            OperatedCluster.MODEL.getTradeProcessor(), 1, new TradeArguments(8, 1, 5_0000, "e", ""))
+        .getValueOrThrow();
+    cluster.runCommand("export", export).assertMatches(0);
+    for (OperatedCluster target : List.of(cluster, other)) {
+      target
+          .runCommand(
+              "import", export, "--overwrite", "--as-of=now", "--drop-orders-and-executions")
+          .assertMatches(0);
+      Grid member = target.members.getMember(0);
+      OrderArguments order = new OrderArguments(7, 1, 10_0000, "a");
+      assertEquals(
+          RiskStatus.NO_VALID_MARK,
+          member.update(RiskModel.RESERVE_ORDER, 1, order).value().status());
+      member.update(RiskModel.MARK, 1, new MarkArguments(8, 5_0000, 1)).getValueOrThrow();
+      assertEquals(
+          RiskStatus.APPLIED, member.update(RiskModel.RESERVE_ORDER, 1, order).value().status());
+    }
   }
 
   @Test

@@ -46,6 +46,7 @@ final class HaltProcessor {
       changeHalts(
           context, book, isHalted ? Action.HALT : Action.RESUME, Halt.UNSPECIFIED_REASON, "");
     } else {
+      LegHalt.deleteRow(context);
       if (BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) != isHalted) {
         DecisionRows.addBookChange(
             context,
@@ -55,6 +56,13 @@ final class HaltProcessor {
       }
       BookRows.getLimitRow(context).setBoolean(BookLimit.HALTED, isHalted);
     }
+  }
+
+  static boolean hasUnspecifiedHalt(ProcessorContext context) {
+    Row<HaltSet> row = getHaltRow(context, RiskScope.ofBook(context.getRoutingKey()));
+    return HaltSet.listHalts(row, BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED))
+        .stream()
+        .anyMatch(halt -> halt.reason().equals(Halt.UNSPECIFIED_REASON));
   }
 
   /** Halts an existing book. The caller writes the sequence. */
@@ -116,6 +124,9 @@ final class HaltProcessor {
   private static RiskStatus changeHalts(
       ProcessorContext context, RiskScope scope, Action action, String reason, String caller) {
     boolean isBook = scope.kind() == RiskScope.Kind.BOOK;
+    if (isBook && reason.equals(Halt.UNSPECIFIED_REASON)) {
+      LegHalt.deleteRow(context);
+    }
     Row<HaltSet> row = getHaltRow(context, scope);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     List<Halt> halts = HaltSet.listHalts(row, isBook && limit.getBoolean(BookLimit.HALTED));

@@ -94,11 +94,20 @@ final class ReportedExecutions {
           : row.exists() && row.getLong(REPORTED_QUANTITY) == copy.getSignedQuantity()) {
         return RiskStatus.DUPLICATE;
       }
+      if (copy.isAmendment() && hasVersion(context, copy.withSender(name, 0, 0))) {
+        return RiskStatus.DUPLICATE;
+      }
     }
     return copy.isExecution()
             && copy.timeMs() >= ImportCutoff.getCutoff(context, copy.instrument()).timeMs()
         ? RiskStatus.UNKNOWN_TRADE
         : RiskStatus.DUPLICATE;
+  }
+
+  /** A statement may have booked the amendment under another id. */
+  private boolean hasVersion(ProcessorContext context, OrderReport amendment) {
+    return new TradeVersions(getRow(context, amendment, findTradeId(context, amendment)))
+        .hasAmendment(amendment);
   }
 
   static boolean isSummary(Row<Trade> trade) {

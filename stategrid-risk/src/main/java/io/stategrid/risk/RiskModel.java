@@ -317,6 +317,7 @@ public final class RiskModel {
             BookValuation.TABLE,
             SpreadLegs.TABLE,
             LegReservations.TABLE,
+            LegHalt.TABLE,
             BookSource.TABLE,
             ImportCutoff.TABLE,
             LogCoverage.TABLE,

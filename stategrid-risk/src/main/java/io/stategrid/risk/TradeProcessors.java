@@ -113,6 +113,11 @@ final class TradeProcessors {
               : RiskStatus.EXECUTION_ID_REUSED;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
+      if (limit.getBoolean(BookLimit.HALTED)
+          && sharesExecutionId(context, arguments)
+          && LegHalt.removeTrade(context, arguments.getString(TradeArguments.EXECUTION_ID))) {
+        BookRows.writeLimitSequence(limit, sequence);
+      }
       long grantTimeMs = addToOrder(context, arguments, instrument, quantity, false, sequence);
       long change =
           TradeTimes.recordTrade(
@@ -277,8 +282,10 @@ final class TradeProcessors {
         order.getLength(OrderState.LEGS) > 0
             && LegReservations.addTrade(context, order, new OrderLeg(instrument, quantity), isBust);
     if (order.getBoolean(OrderState.RESERVED) && !(hasInstrument && hasSide) && !isDeclared) {
-      if (!isBust && !isLeg(context, arguments, order)) {
-        BookRows.haltBook(context);
+      if (!isBust
+          && !isDeclaredLeg(order, new OrderLeg(instrument, quantity))
+          && !sharesExecutionId(context, arguments)) {
+        LegHalt.addTrade(context, arguments.getString(TradeArguments.EXECUTION_ID));
         BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
       }
       return grantTimeMs;
@@ -308,24 +315,22 @@ final class TradeProcessors {
       return;
     }
     OrderLeg leg = new OrderLeg(instrument, quantity);
-    if (OrderLeg.parseLegs(order.getString(OrderState.LEGS)).stream().noneMatch(leg::hasSameSide)
+    if (!isDeclaredLeg(order, leg)
         && OrderLimits.isTakenPastLimit(context, List.of(leg), 0, false)) {
       BookRows.haltBook(context);
       BookRows.writeLimitSequence(BookRows.getLimitRow(context), sequence);
     }
   }
 
-  /** A leg is declared by its order, or shares its execution id with a booked trade. */
-  private boolean isLeg(
-      ProcessorContext context, Value<TradeArguments> arguments, Row<OrderState> order) {
-    OrderLeg trade =
-        new OrderLeg(
-            arguments.getLong(TradeArguments.INSTRUMENT),
-            arguments.getLong(TradeArguments.QUANTITY));
+  private static boolean isDeclaredLeg(Row<OrderState> order, OrderLeg trade) {
     return OrderLeg.parseLegs(order.getString(OrderState.LEGS)).stream()
-            .anyMatch(trade::hasSameSide)
-        || StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID)
-            .getBoolean(HAS_LEGS);
+        .anyMatch(trade::hasSameSide);
+  }
+
+  /** Returns whether a trade in another instrument, or on the other side, has the execution id. */
+  private boolean sharesExecutionId(ProcessorContext context, Value<TradeArguments> arguments) {
+    return StringKeys.getRow(context, tradeTable, arguments, TradeArguments.EXECUTION_ID)
+        .getBoolean(HAS_LEGS);
   }
 
   /** Returns 0 for an empty id. It does not allocate. */

@@ -278,6 +278,17 @@ class StatementCheckTest extends BookFixture {
     assertEquals(900, getQuantity(INSTRUMENT));
   }
 
+  @Test
+  void correctionWithOtherIdMatchesItsCopyAndItsEntryInFile() {
+    OrderReport trade = createTrade("a", "1", 900);
+    OrderReport correction = createAmendment(ReportType.CORRECTION, "2", "1", 800);
+    reconcileBook(trade, renameExecution(correction));
+    assertEquals(
+        RiskStatus.DUPLICATE, applyReport(correction.toBuilder().setCopy(true).build()).status());
+    assertEquals(APPLIED, applyFile(trade, correction, createTrade("b", "3", 10)));
+    assertHeadroom(190);
+  }
+
   private static OrderReport renameExecution(OrderReport trade) {
     return trade.toBuilder()
         .setExecution(TRADE_DATE, trade.executionId() + ".0", trade.tradeQuantity(), 1)

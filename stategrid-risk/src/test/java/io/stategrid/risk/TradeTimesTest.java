@@ -118,6 +118,24 @@ class TradeTimesTest extends BookFixture {
     assertEquals(APPLIED, checkBook());
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, APPLIED", "BEFORE, HALTED", "BETWEEN, HALTED", "WRONG_TRADE, HALTED"})
+  void secondLegEndsOnlyHaltOfFirstLeg(String otherCause, RiskStatus expectedStatus) {
+    reserveOrder("a", 100, 1);
+    if (otherCause.equals("BEFORE")) {
+      updateBook(RiskModel.SET_HALTED, new HaltArguments(true));
+    }
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(8, -100, 1, "1", "a"));
+    assertEquals(HALTED, checkBook());
+    if (otherCause.equals("BETWEEN")) {
+      updateBook(RiskModel.SET_HALTED, new HaltArguments(true));
+    } else if (otherCause.equals("WRONG_TRADE")) {
+      applyTrade("2", "a", -1, 1);
+    }
+    updateBook(MODEL.getTradeProcessor(), new TradeArguments(9, 100, 1, "1", "a"));
+    assertEquals(expectedStatus, checkBook());
+  }
+
   @Test
   void executionIdOfAnotherOrderIsNoDuplicate() {
     reserveOrder("a", 100, 1);

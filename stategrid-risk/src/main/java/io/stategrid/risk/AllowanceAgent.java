@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.MemberInfo;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.risk.Hierarchy.Parent;
@@ -17,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,6 +220,7 @@ final class AllowanceAgent {
     }
     if (timer.getTimeNs() - nextFullPassNs >= 0) {
       nextFullPassNs = timer.getTimeNs() + PeriodicSum.INTERVAL_NS;
+      checkSources();
       index.holders.forEach(this::scheduleHolder);
     }
     // These come last, because a failure of the firm's partition or of a sum must stop no record.
@@ -229,6 +232,18 @@ final class AllowanceAgent {
     }
     if (pollSums(rows)) {
       visitHolders(sender, rows);
+    }
+  }
+
+  /** No copied row shows that a source's member is down, and a reply is valid for seconds. */
+  private void checkSources() {
+    if (index.holders.stream().anyMatch(AllowanceHolder::dependsOnSources)) {
+      Set<Long> upMemberIds =
+          grid.getClusterStatus().members().stream()
+              .filter(MemberInfo::isUp)
+              .map(MemberInfo::memberId)
+              .collect(Collectors.toSet());
+      index.holders.forEach(holder -> holder.checkSources(upMemberIds, timer.getTimeNs()));
     }
   }
 

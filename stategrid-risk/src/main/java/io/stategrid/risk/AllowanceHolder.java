@@ -4,8 +4,10 @@ import io.stategrid.Grid;
 import io.stategrid.ReadStatus;
 import io.stategrid.risk.AllowanceProcessors.Reply;
 import io.stategrid.risk.AllowanceProcessors.Report;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Refills, verifies, shrinks and reports one allowance, on the thread of its agent. */
@@ -47,6 +49,7 @@ final class AllowanceHolder {
   private long nextRefillNs;
   private long nextReportNs;
   private long nextBookReadNs;
+  private long[] sourceMemberIds = {};
   private long bookHeadroom;
   private double allowanceRise;
   private long demandAmount;
@@ -183,6 +186,7 @@ final class AllowanceHolder {
       check.clearReply(); // Further orders might never be recorded.
       return;
     }
+    sourceMemberIds = LongLists.decodeList(reply.sourceMemberIds());
     nextRenewalNs = reportTimeNs + Math.max(RETRY_INTERVAL_NS, reply.validityMs() * 400_000);
     synchronized (check) {
       check.setReply(reply, reportTimeNs, nowNs);
@@ -199,6 +203,18 @@ final class AllowanceHolder {
   void abandonReport(long nowNs) {
     if (pendingReport != null) {
       applyResult(null, nowNs);
+    }
+  }
+
+  boolean dependsOnSources() {
+    return sourceMemberIds.length > 0;
+  }
+
+  /** Voids the last reply if the member of one of the book's sources is down or gone. */
+  void checkSources(Set<Long> upMemberIds, long nowNs) {
+    if (!Arrays.stream(sourceMemberIds).allMatch(upMemberIds::contains)) {
+      check.clearReply();
+      nextRenewalNs = nowNs;
     }
   }
 

@@ -47,7 +47,9 @@ final class AllowanceProcessors {
    *
    * @param validityMs for how long no lease of the book's sources expires; 0 while the row memory
    *     is low
+   * @param sourceMemberIds the other members on whose leases that depends, as a {@link LongLists}
    */
+  @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Reply(
       State state,
       long grantedTotal,
@@ -56,7 +58,8 @@ final class AllowanceProcessors {
       long lossEpoch,
       long partitionTimeMs,
       long lastRebootTimeMs,
-      long wallTimeMs) {}
+      long wallTimeMs,
+      byte[] sourceMemberIds) {}
 
   enum Action {
     REVOKE,
@@ -118,7 +121,11 @@ final class AllowanceProcessors {
             context.getLossEpoch(),
             context.getPartitionTimeMs(),
             context.getLastRebootTimeMs(),
-            context.getWallTimeMs()));
+            context.getWallTimeMs(),
+            LongLists.encodeList(
+                BookSources.listLeaseMembers(context).stream()
+                    .filter(memberId -> memberId != context.getCallerMemberId())
+                    .toList())));
   }
 
   private static void updateAllowance(ProcessorContext context, Row<Allowance> row, Report report) {

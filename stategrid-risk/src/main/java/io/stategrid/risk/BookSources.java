@@ -68,6 +68,18 @@ final class BookSources {
         : 0;
   }
 
+  /** Returns the members that have renewed the leases of the book's sources. */
+  static List<Long> listLeaseMembers(ProcessorContext context) {
+    List<Long> memberIds = new ArrayList<>();
+    if (BookRows.getLimitRow(context).getBoolean(BookLimit.HAS_SOURCES)) {
+      long holderCount = context.getRow(Lease.TABLE, Lease.KEY).getLong(Lease.HOLDER_COUNT);
+      for (long key = holderCount; key > Lease.KEY; key--) {
+        memberIds.add(context.getRow(Lease.TABLE, key).getLong(Lease.MEMBER_ID));
+      }
+    }
+    return memberIds;
+  }
+
   /** Returns the wall time before which no source has booked anything. */
   static long getFirstRegistrationMs(ProcessorContext context) {
     Row<Lease> lease = context.getRow(Lease.TABLE, Lease.KEY);

@@ -73,6 +73,23 @@ class AllowanceCheckTest {
   }
 
   @Test
+  void replyIsVoidOnceMemberOfSourceIsDown() {
+    cluster.callerMemberId = 9;
+    holder.upMemberIds.add(9L);
+    Reconciler source = new Reconciler(grid, BookFixture.MODEL, "venue");
+    Statement statement = new Statement(holder.getWallTimeMs(), List.of(), List.of());
+    assertEquals(APPLIED, source.applyStatement(1, source.beginStatement(1), statement).status());
+    cluster.callerMemberId = 0;
+    openAllowance();
+    holder.advanceTime(Duration.ofMillis(200));
+    holder.isIsolated = true;
+    assertEquals(APPLIED, tryReserve());
+    holder.upMemberIds.clear();
+    holder.advanceTime(Duration.ofMillis(110));
+    assertEquals(NO_ALLOWANCE, tryReserve());
+  }
+
+  @Test
   void staleBookEndsSumAfterItsLifetime() {
     limitDesk();
     openAllowance();

@@ -45,6 +45,7 @@ final class InMemoryCluster {
 
   final Set<Integer> unavailableIds = new HashSet<>();
   boolean hasCoordinator = true;
+  long callerMemberId;
 
   private final Map<Long, InMemoryBook> booksByKey = new HashMap<>();
   private final Map<String, Long> clusterValues = new HashMap<>();
@@ -161,6 +162,7 @@ final class InMemoryCluster {
             (_, method, values) ->
                 switch (method.getName()) {
                   case "getRoutingKey" -> key;
+                  case "getCallerMemberId" -> callerMemberId;
                   case "getLossEpoch" -> lossEpoch;
                   case "getPartitionTimeMs", "getWallTimeMs" -> timeMs;
                   case "getClusterValue" -> clusterValues.getOrDefault((String) values[0], 0L);

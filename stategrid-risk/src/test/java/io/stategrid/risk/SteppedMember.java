@@ -1,8 +1,10 @@
 package io.stategrid.risk;
 
+import io.stategrid.ClusterStatus;
 import io.stategrid.Completion;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.MemberInfo;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -15,12 +17,14 @@ import io.stategrid.risk.AllowanceProcessors.Report;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -48,6 +52,9 @@ final class SteppedMember implements Timer, AutoCloseable {
 
   /** Whether it has yet to learn of the accepted losses. */
   boolean lacksLossEpoch;
+
+  /** The other members that it knows to be up. */
+  final Set<Long> upMemberIds = new HashSet<>();
 
   /** Runs before the owner applies a report. */
   Consumer<Report> reportListener = _ -> {};
@@ -161,6 +168,15 @@ final class SteppedMember implements Timer, AutoCloseable {
       case "getConfig" -> config;
       case "getTermination" -> termination;
       case "getLossEpoch" -> lacksLossEpoch ? 0L : null;
+      case "getClusterStatus" ->
+          new ClusterStatus(
+              0,
+              0,
+              upMemberIds.stream()
+                  .map(id ->
+                      new MemberInfo(id, "host", new InetSocketAddress(0), true, false, false))
+                  .toList(),
+              List.of());
       case "openSession" -> createSession();
       case "tryRead" -> readRows((long) arguments[0], (Row<?>[]) arguments[1]);
       case "tryReadBatch" ->

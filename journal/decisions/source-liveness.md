@@ -23,3 +23,13 @@ The primary therefore reports for how long the member has been up, and the lease
 The gateway skips the first renewal after a late poll, and its next one covers the messages that have arrived by then.
 
 A primary that has itself started after the member's return does not know of the failure, and trusts the lease.
+
+## Result
+
+On real processes with default failure detection, another process was refused 0.24 to 0.31 s after a `SIGSTOP` or `SIGKILL` of the gateway (four runs).
+After pauses of 1, 3 and 8 s it was granted again 1.0 s after `SIGCONT`, with the missed fill booked and without a statement.
+
+## A gateway that is behind
+
+A running gateway could also tell the grid that it is behind. But any bound on that lag is a threshold, and a low one refuses every process's orders in each burst of fills,
+which [an earlier bug](../bugs/bug-269-lease-after-sequence-reset.md) counted as an outage at a lag of 8 s. That case keeps the lease of 20 s.

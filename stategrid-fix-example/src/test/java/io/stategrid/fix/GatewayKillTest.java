@@ -3,6 +3,7 @@ package io.stategrid.fix;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.risk.AllowanceControls;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ends a gateway's JVM with SIGKILL, and starts it again on the same files. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -170,6 +172,23 @@ class GatewayKillTest extends VenueModelFixture {
     waitUntil(() -> reserveInOtherProcess() == RiskStatus.APPLIED);
     // Had the refusal awaited the end of the lease, the book would have needed a statement.
     assertUninterrupted(30, 70);
+  }
+
+  @Test
+  @ExpectedToFail("Only the venue's resend brings back a pending drop copy.")
+  void haltsForUnlistedDropCopyThatPrecedesKillAndSequenceReset() throws Exception {
+    String killEvent = REPORT_PROCESSOR + " UNKNOWN_TRADE";
+    startProcess(killEvent);
+    VenueModel.ModelOrder order = new VenueModel.ModelOrder();
+    order.orderId = "W1";
+    order.book = book;
+    session.sendMessage("8", model.createReport(order, "F", "32=40|31=1|797=Y"));
+    killGatewayAt(killEvent);
+    session.resetOwnSequence(1);
+
+    startProcess("none");
+    Thread.sleep(5000); // The grace period of 2 s, a statement and two polls
+    assertTrue(getLimit().halted());
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports in flight, and orders from the allowance. */
 class GatewayPipelineTest extends VenueModelFixture {
@@ -142,6 +143,24 @@ class GatewayPipelineTest extends VenueModelFixture {
     session.sendMessage("8", model.createReport(order, "F", "32=40|31=1|797=Y"));
     waitUntil(() -> readStoredNumber() > copyNumber);
     assertTrue(System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(2), "the grace period");
+  }
+
+  @Test
+  @ExpectedToFail("A running gateway's books grant orders until its lease ends.")
+  void otherProcessesRefuseWhileGatewayIsBehindItsReports() throws Exception {
+    startGateway(createHoldingMember());
+    heldProcessor = REPORT_PROCESSOR;
+    try {
+      model.fillOrder(model.createOrder("m", book, 1000), 1000, "");
+      waitUntil(() -> heldUpdates.size() == 1);
+      // Several attempts outlast a false suspicion of the member.
+      for (int attempt = 0; attempt < 30; attempt++) {
+        Thread.sleep(100);
+        assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+      }
+    } finally {
+      releaseUpdates();
+    }
   }
 
   @Test

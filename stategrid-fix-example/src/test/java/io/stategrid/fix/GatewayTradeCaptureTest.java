@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.DataDictionary;
 
 /** The venue's TradeCaptureReports and acknowledgements have only the fields of FIX 4.4. */
@@ -177,6 +178,15 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
     sendTradeReports(firstRequest.get());
     assertTrading(100, 0);
     assertTrue(countMessages("AD") > 1);
+  }
+
+  @Test
+  @ExpectedToFail("No message tells an empty reply from one whose first entry is late.")
+  void grantsNothingBeforeLateFirstEntry() throws Exception {
+    addTradeReport(Duration.ofHours(2), "571=R1");
+    tradeRequestHandler = request -> sendAcknowledgement(request, "750=0|748=0");
+    startGateway();
+    assertTrue(isRefusingOrders());
   }
 
   /** Adds a purchase of 100 with ExecID=E1, unless {@code overrides} differ. */

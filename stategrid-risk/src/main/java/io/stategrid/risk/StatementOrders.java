@@ -127,6 +127,8 @@ final class StatementOrders {
           order.setLong(CUMULATIVE, Math.max(0, order.getLong(BOOKED)));
         }
         SpreadLegs.settleSummaries(context, orderId, order);
+      } else if (awaitsLegsWithoutTimeout(order)) {
+        SpreadLegs.settleSummaries(context, orderId, order);
       }
       acceptDifference(order);
       LegReservations.clearAmendments(context, orderId);
@@ -154,7 +156,8 @@ final class StatementOrders {
             if ((!isCurrent(source, order)
                     || hasAcceptableDifference(order)
                     || hasOmittedReplacement(source, order)
-                    || isAmbiguous(source, order))
+                    || isAmbiguous(source, order)
+                    || awaitsLegsWithoutTimeout(order))
                 && BookSources.findOwner(names, order.getStringKey()).equals(sourceName)) {
               orderIds.add(order.getStringKey());
             }
@@ -243,6 +246,12 @@ final class StatementOrders {
         && (!order.getBoolean(COUNTED)
             || order.getLong(BOOKED) - order.getLong(CUMULATIVE) >= order.getLong(LEAVES))
         && order.getLong(OrderState.UPDATE_TIME_MS) > fileTimeMs - TradeTimes.CLOCK_TOLERANCE_MS;
+  }
+
+  /** The legs that a summary awaits may have preceded it, while its order was unknown. */
+  private static boolean awaitsLegsWithoutTimeout(Row<OrderState> order) {
+    return order.getInt(OrderState.MISSING_LEG_COUNT) > 0
+        && !order.getBoolean(OrderState.LEGS_OVERDUE);
   }
 
   private static boolean exceedsOrder(OrderReport entry, Row<OrderState> order) {

@@ -50,6 +50,10 @@ final class TradeTimes {
     if (timeMs == 0 || latestMs == timeMs) {
       return ImportCutoff.recordTrade(context, instrument, quantity, timeMs);
     }
+    if (timeMs > latestMs && timeMs - latestMs <= MAX_OFFSET_MS) {
+      // A cutoff up to that time may be from the same clock, so its import must halt the book.
+      ExecutionLog.appendEntry(context, instrument, 0, timeMs, latestMs);
+    }
     long earliestMs =
         isPlausible(context, timeMs, grantTimeMs)
             ? timeMs
@@ -101,6 +105,6 @@ final class TradeTimes {
 
   private static boolean isPlausible(ProcessorContext context, long timeMs, long grantTimeMs) {
     return timeMs >= grantTimeMs - MAX_OFFSET_MS
-        && timeMs <= context.getWallTimeMs() + MAX_OFFSET_MS;
+        && timeMs <= context.getWallTimeMs() + CLOCK_TOLERANCE_MS;
   }
 }

@@ -289,6 +289,27 @@ class StatementCheckTest extends BookFixture {
     assertHeadroom(190);
   }
 
+  @Test
+  void summaryWhoseLegsPrecededItsOrderDoesNotStayReserved() {
+    OrderReport buy = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
+    OrderReport sale =
+        OrderReport.builder(ReportType.TRADE, INSTRUMENT, false)
+            .setOrder(buy.orderId())
+            .setExecution(TRADE_DATE, "1", 100, 1)
+            .setTimeMs(buy.timeMs())
+            .setLeg(0)
+            .build();
+    applyReport(buy);
+    applyReport(sale);
+    SourceState begun = reconciler.beginStatement(BOOK);
+    applyReport(createTrade("a", "1", 100).toBuilder().setSummary(2, 0).build(), 100, 0);
+    reconciler.applyStatement(BOOK, begun, createStatement(buy, sale));
+    book.advanceTime(Duration.ofSeconds(6));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    reconcileBook();
+    assertHeadroom(LIMIT);
+  }
+
   private static OrderReport renameExecution(OrderReport trade) {
     return trade.toBuilder()
         .setExecution(TRADE_DATE, trade.executionId() + ".0", trade.tradeQuantity(), 1)

@@ -90,11 +90,13 @@ class TradeTimesTest extends BookFixture {
     assertEquals(APPLIED, checkBook());
   }
 
-  @Test
-  void laterImportDoesNotAddFillWithFutureTime() {
-    applyTimedTrade("", 100, book.getWallTimeMs() * 1000);
+  @ParameterizedTest
+  @CsvSource({"1800003600000, HALTED", "1800000000000000, APPLIED"})
+  void laterImportDoesNotAddFillWithFutureTime(long timeMs, RiskStatus expectedStatus) {
+    applyTimedTrade("", 100, timeMs);
     assertEquals(100, getQuantity(INSTRUMENT));
     assertEquals(0, sumLaterExecutions(book.getWallTimeMs() + 1));
+    assertEquals(expectedStatus, checkBook());
   }
 
   @ParameterizedTest

@@ -36,6 +36,8 @@ import io.stategrid.Table;
  *     suspended the source, as it does at its close
  * @param followsLoss whether no statement has begun since an accepted loss
  * @param memberId the member that has last renewed the lease, or 0
+ * @param clockLagMs the least by which the venue's clock was behind at its last acknowledgement of
+ *     a granted order
  */
 record BookSource(
     boolean suspended,
@@ -63,7 +65,8 @@ record BookSource(
     boolean resumed,
     boolean hasActiveWriter,
     boolean followsLoss,
-    long memberId) {
+    long memberId,
+    long clockLagMs) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -96,4 +99,5 @@ record BookSource(
       SCHEMA.getBooleanField("hasActiveWriter");
   static final BooleanField<BookSource> FOLLOWS_LOSS = SCHEMA.getBooleanField("followsLoss");
   static final LongField<BookSource> MEMBER_ID = SCHEMA.getLongField("memberId");
+  static final LongField<BookSource> CLOCK_LAG_MS = SCHEMA.getLongField("clockLagMs");
 }

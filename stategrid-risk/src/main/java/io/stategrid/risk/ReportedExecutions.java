@@ -185,7 +185,7 @@ final class ReportedExecutions {
     boolean isLive = report.statementId() == 0;
     long quantity = report.getSignedQuantity();
     long storedGrantTimeMs = ReportedOrders.findGrantTimeMs(context, source, report);
-    long grantTimeMs = TradeTimes.selectGrantTimeMs(context, report, storedGrantTimeMs);
+    long grantTimeMs = TradeTimes.selectGrantTimeMs(context, source, report, storedGrantTimeMs);
     long latestMs = TradeTimes.getLatestTimeMs(context, report.timeMs(), grantTimeMs);
     long cutoffMs = ImportCutoff.getCutoff(context, report.instrument()).timeMs();
     recordReport(trade, report);

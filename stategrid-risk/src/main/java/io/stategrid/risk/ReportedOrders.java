@@ -74,6 +74,7 @@ final class ReportedOrders {
     boolean isFirstInitialStatus = isInitialStatus && !order.getBoolean(HAS_INITIAL_STATUS);
     if (isFirstInitialStatus) {
       order.setBoolean(HAS_INITIAL_STATUS, true);
+      TradeTimes.recordClockLag(source, order, report.timeMs());
     }
     if (isLate || isOvertaken(order, report)) {
       return !report.isExecution()

@@ -18,18 +18,34 @@ final class TradeTimes {
   private TradeTimes() {}
 
   /**
-   * Returns the grant time that bounds a source's trade, or 0. A venue whose clock is far behind
-   * also dates its position files by it, so only a file that preceded the grant refutes its time.
+   * An order's acknowledgement follows its grant, so an earlier time shows a clock that is behind.
    */
-  static long selectGrantTimeMs(ProcessorContext context, OrderReport trade, long grantTimeMs) {
-    long lagMs = grantTimeMs - trade.timeMs();
-    if (lagMs <= CLOCK_TOLERANCE_MS || lagMs > MAX_OFFSET_MS) {
-      return grantTimeMs;
+  static void recordClockLag(Row<BookSource> source, Row<OrderState> order, long reportTimeMs) {
+    long grantTimeMs = order.getLong(OrderState.GRANT_TIME_MS);
+    // The time may have whole seconds.
+    long lagMs = Math.max(0, grantTimeMs - reportTimeMs - 999);
+    if (grantTimeMs != 0
+        && lagMs <= MAX_OFFSET_MS
+        && lagMs != source.getLong(BookSource.CLOCK_LAG_MS)) {
+      source.setLong(BookSource.CLOCK_LAG_MS, lagMs);
     }
+  }
+
+  /**
+   * Returns a wall time that a source's trade does not precede, to be used as its grant's; or 0. A
+   * venue whose clock is far behind also dates its position files by it, so only a file that was
+   * imported before the trade refutes its time.
+   */
+  static long selectGrantTimeMs(
+      ProcessorContext context, Row<BookSource> source, OrderReport trade, long grantTimeMs) {
     ImportCutoff cutoff = ImportCutoff.getCutoff(context, trade.instrument());
-    return trade.timeMs() < cutoff.timeMs() && grantTimeMs >= cutoff.importTimeMs()
-        ? grantTimeMs
-        : 0;
+    long earliestMs =
+        Math.max(grantTimeMs, trade.timeMs() + source.getLong(BookSource.CLOCK_LAG_MS));
+    if (trade.timeMs() < cutoff.timeMs() && earliestMs >= cutoff.importTimeMs()) {
+      return earliestMs;
+    }
+    long lagMs = grantTimeMs - trade.timeMs();
+    return lagMs <= CLOCK_TOLERANCE_MS || lagMs > MAX_OFFSET_MS ? grantTimeMs : 0;
   }
 
   /** Returns the latest time at which a trade can have happened. {@code grantTimeMs} may be 0. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a statement must list, and from when the next one starts. */
 class StatementCheckTest extends BookFixture {
@@ -292,13 +293,7 @@ class StatementCheckTest extends BookFixture {
   @Test
   void summaryWhoseLegsPrecededItsOrderDoesNotStayReserved() {
     OrderReport buy = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
-    OrderReport sale =
-        OrderReport.builder(ReportType.TRADE, INSTRUMENT, false)
-            .setOrder(buy.orderId())
-            .setExecution(TRADE_DATE, "1", 100, 1)
-            .setTimeMs(buy.timeMs())
-            .setLeg(0)
-            .build();
+    OrderReport sale = createSellingLeg(buy);
     applyReport(buy);
     applyReport(sale);
     SourceState begun = reconciler.beginStatement(BOOK);
@@ -308,6 +303,29 @@ class StatementCheckTest extends BookFixture {
     assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
     reconcileBook();
     assertHeadroom(LIMIT);
+  }
+
+  @Test
+  @ExpectedToFail("A venue may also bust one leg alone, and no report says which it does.")
+  void statementBeforeBustOfSecondLegResumesNothing() {
+    OrderReport buy = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
+    OrderReport sale = createSellingLeg(buy);
+    reconcileBook(buy, sale);
+    OrderReport bust =
+        createAmendment(ReportType.BUST, "2", "1", 100).toBuilder().setLeg(0).build();
+    applyReport(bust);
+    applyStatement(buy, sale, bust);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  private static OrderReport createSellingLeg(OrderReport buy) {
+    return OrderReport.builder(ReportType.TRADE, INSTRUMENT, false)
+        .setOrder(buy.orderId())
+        .setVenueOrderId("a")
+        .setExecution(TRADE_DATE, "1", 100, 1)
+        .setTimeMs(buy.timeMs())
+        .setLeg(0)
+        .build();
   }
 
   private static OrderReport renameExecution(OrderReport trade) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trades that contradict their order, in a flat book whose file is as of its import. */
 class TradeTimesTest extends BookFixture {
@@ -46,6 +47,33 @@ class TradeTimesTest extends BookFixture {
     applyReport(bust.toBuilder().setTimeMs(cutoffMs - 4000).build(), 0, 100);
     assertEquals(0, getQuantity(INSTRUMENT));
     assertHeadroom(900);
+  }
+
+  @Test
+  void booksFillOfEarlierOrderIfAcknowledgementHasShownClockToBeBehind() {
+    reconcileBook();
+    reserveOrder(SOURCE + "/a", 100, 1);
+    applyLaggingReport(createReport(ReportType.DELAYED_STATUS, "a").build(), 0, 100);
+    applyFillAfterImport();
+    assertEquals(40, getQuantity(INSTRUMENT));
+    assertHeadroom(900);
+  }
+
+  @Test
+  @ExpectedToFail("Without a granted order, nothing tells a clock's lag from a report's delay.")
+  void booksFillOfOtherTraderIfVenueClockIsBehind() {
+    reconcileBook();
+    applyFillAfterImport();
+    assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  @ExpectedToFail("The second call equals a resend in every argument.")
+  void booksSecondFillOfOrderThatReusesExecutionId() {
+    reserveOrder("a", 100, 1);
+    applyTrade("1", "a", 50, 1);
+    applyTrade("1", "a", 50, 1);
+    assertEquals(100, getQuantity(INSTRUMENT));
   }
 
   @Test
@@ -164,6 +192,20 @@ class TradeTimesTest extends BookFixture {
     runInBook(context -> record.storeAcceptedOrder(context, "holder", 1, 1));
     assertEquals(quantity, getQuantity(INSTRUMENT));
     assertEquals(expectedStatus, checkBook());
+  }
+
+  private void applyFillAfterImport() {
+    setCutoff(Duration.ZERO);
+    book.advanceTime(Duration.ofSeconds(2));
+    applyLaggingReport(createTrade("a", "1", 40), 40, 60);
+  }
+
+  /** The venue's clock is 10 s behind. */
+  private void applyLaggingReport(OrderReport report, long filledQuantity, long leavesQuantity) {
+    applyReport(
+        report.toBuilder().setTimeMs(report.timeMs() - 10_000).build(),
+        filledQuantity,
+        leavesQuantity);
   }
 
   private RiskStatus applyTimedTrade(String orderId, long quantity, long timeMs) {

@@ -184,13 +184,15 @@ public interface Grid extends AutoCloseable {
   long getClusterValue(String name);
 
   /**
-   * Sets a cluster value if it is {@code expectedValue}, and returns whether it is then {@code
-   * newValue}. Other members learn it within milliseconds, or once they reach the coordinator.
+   * Sets a cluster value if it is {@code expectedValue}. Other members learn it within
+   * milliseconds, or once they reach the coordinator.
    *
-   * @throws GridException if no coordinator has confirmed it within the update timeout. It may
-   *     still take effect.
-   * @throws IllegalArgumentException unless {@code name} has 1 to 100 characters, and at most 64
-   *     values differ from 0
+   * @return true if this call has committed {@code newValue}. False changes nothing, and means that
+   *     this member has learned another value, which may be outdated: read it again, and repeat.
+   * @throws GridException if the outcome is unknown, as when no coordinator has confirmed it within
+   *     the update timeout
+   * @throws IllegalArgumentException unless {@code name} has 1 to 100 characters, and is one of at
+   *     most 64 names
    */
   boolean compareAndSetClusterValue(String name, long expectedValue, long newValue);
 

@@ -52,7 +52,7 @@ record FirmGuard(long value, long detachVersion) {
     if ((value & HALTED) != 0) {
       return RiskStatus.HALTED;
     }
-    return (value & HAS_LIMIT) != 0 && !controls.getBoolean(BookControls.IS_DETACHED)
+    return hasLimit(value) && !controls.getBoolean(BookControls.IS_DETACHED)
         ? RiskStatus.UNLISTED_BOOK
         : RiskStatus.APPLIED;
   }
@@ -61,6 +61,10 @@ record FirmGuard(long value, long detachVersion) {
   static boolean hasHalts(ProcessorContext context, Row<BookControls> controls) {
     return (context.getClusterValue(VALUE_NAME) & HAS_HALTS) != 0
         && !controls.getBoolean(BookControls.NEEDS_VERIFICATION);
+  }
+
+  static boolean hasLimit(long value) {
+    return (value & HAS_LIMIT) != 0;
   }
 
   static long getDetachVersion(ProcessorContext context) {

@@ -4,6 +4,7 @@ import static io.stategrid.risk.PartitionSweep.mapConcurrently;
 
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.Row;
 import io.stategrid.risk.HaltProcessor.Action;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,22 +31,74 @@ final class FirmPropagation {
         grid, FirmGuard.REFRESH, RiskScope.FIRM, new FirmGuard.Request(book, detachesBook));
   }
 
-  /** Makes the cluster value equal to the firm's guard, and returns whether it differed. */
-  static boolean publishGuard(Grid grid) {
-    for (boolean hasDiffered = false; ; hasDiffered = true) {
+  /** Makes the cluster value equal to the firm's guard. */
+  static void publishGuard(Grid grid) {
+    while (true) {
       // It is read first, so that a delayed call cannot replace a newer guard.
       long publishedValue = grid.getClusterValue(FirmGuard.VALUE_NAME);
       long value = refreshGuard(grid, Firm.KEY, false).value();
       if (value == publishedValue) {
-        return hasDiffered;
+        return;
+      }
+      if (FirmGuard.hasLimit(value) && !FirmGuard.hasLimit(publishedValue)) {
+        markDetachedBooks(grid);
       }
       grid.compareAndSetClusterValue(FirmGuard.VALUE_NAME, publishedValue, value);
     }
   }
 
-  /** Publishes a guard that has changed, and returns the partitions that have not confirmed it. */
-  static Set<Integer> propagateGuard(Grid grid) {
-    return publishGuard(grid)
+  /**
+   * Publishes the guard of a cluster that release 0.4 has stored. The next caller repeats a
+   * failure.
+   */
+  static void publishFirstGuard(Grid grid) {
+    try {
+      if (grid.getClusterValue(FirmGuard.VALUE_NAME) == 0) {
+        var _ = propagateGuard(grid, 0);
+      }
+    } catch (GridException _) {
+      // Until then, unlisted books behave as in that release.
+    }
+  }
+
+  /** Release 0.4 stored a detachment only as a removed book that needs no verification. */
+  private static void markDetachedBooks(Grid grid) {
+    List<Long> removedBooks = Hierarchy.readHierarchy(grid).removedBooks();
+    if (removedBooks.isEmpty()) {
+      return;
+    }
+    var _ =
+        PartitionSweep.forEachPartition(
+            grid,
+            id -> removedBooks.stream().anyMatch(book -> grid.getPartitionId(book) == id),
+            id ->
+                removedBooks.stream()
+                    .filter(book -> grid.getPartitionId(book) == id)
+                    .forEach(book -> markIfDetached(grid, book)));
+  }
+
+  private static void markIfDetached(Grid grid, long book) {
+    Row<BookControls> row = BookControls.TABLE.newRow().setKey(BookControls.KEY);
+    GridCalls.readRows(grid, RiskScope.ofBook(book), row);
+    if (row.exists() && !row.get().needsVerification() && !row.get().isDetached()) {
+      FirmGuard.Snapshot guard = refreshGuard(grid, book, true);
+      if (!guard.isListed()) {
+        BookControlProcessor.changeBook(
+            grid,
+            book,
+            new BookControlProcessor.Arguments(
+                BookControlProcessor.Verification.NOT_REQUIRED, guard.detachVersion()));
+      }
+    }
+  }
+
+  /**
+   * Publishes the guard. If that is not {@code earlierValue}, whoever has published it, this
+   * returns the partitions that have not confirmed it.
+   */
+  static Set<Integer> propagateGuard(Grid grid, long earlierValue) {
+    publishGuard(grid);
+    return grid.getClusterValue(FirmGuard.VALUE_NAME) != earlierValue
         ? ClusterValues.awaitAllPartitions(grid, FirmGuard.VALUE_NAME)
         : Set.of();
   }
@@ -107,7 +160,7 @@ final class FirmPropagation {
   /** Publishes the guard meanwhile, so that an absent coordinator delays no book. */
   private static void changeBooks(Grid grid, String participle, IntConsumer changePartition) {
     CompletableFuture<Boolean> isPublished =
-        CompletableFuture.supplyAsync(() -> publishGuard(grid), Thread.ofVirtual()::start)
+        CompletableFuture.runAsync(() -> publishGuard(grid), Thread.ofVirtual()::start)
             .handle((_, failure) -> failure == null);
     SortedSet<Integer> missedIds =
         PartitionSweep.forEachPartition(

@@ -18,9 +18,13 @@ import java.util.stream.LongStream;
  * @param version 0 if nothing has changed the hierarchy
  * @param parents the firm, and each desk that has a book
  * @param parentsByBook the desk, if any, and then the firm of each listed book
+ * @param removedBooks those that it has listed, and no longer does
  */
 record Hierarchy(
-    long version, Map<RiskScope, Parent> parents, Map<Long, List<Parent>> parentsByBook) {
+    long version,
+    Map<RiskScope, Parent> parents,
+    Map<Long, List<Parent>> parentsByBook,
+    List<Long> removedBooks) {
   /** A desk or the firm. */
   record Parent(RiskScope scope, Limits limits, List<Long> books) {
     boolean hasLimit() {
@@ -77,13 +81,18 @@ record Hierarchy(
     Parent firm = readParent(grid, RiskScope.FIRM);
     Map<RiskScope, Parent> parents = new LinkedHashMap<>(Map.of(RiskScope.FIRM, firm));
     Map<Long, List<Parent>> parentsByBook = new HashMap<>();
+    List<Long> removedBooks = new ArrayList<>();
     for (long start = 0; start < head.entryCount(); start += ROWS_PER_READ) {
       List<Row<Entry>> rows =
           LongStream.range(start, Math.min(head.entryCount(), start + ROWS_PER_READ))
               .mapToObj(index -> HierarchyRows.ENTRY_TABLE.newRow().setKey(index))
               .toList();
       GridCalls.readRows(grid, RiskScope.FIRM, rows.toArray(Row<?>[]::new));
-      for (Entry entry : rows.stream().map(Row::get).filter(Entry::listed).toList()) {
+      for (Entry entry : rows.stream().map(Row::get).toList()) {
+        if (!entry.listed()) {
+          removedBooks.add(entry.book());
+          continue;
+        }
         List<Parent> bookParents =
             entry.hasDesk()
                 ? List.of(
@@ -95,6 +104,6 @@ record Hierarchy(
         parentsByBook.put(entry.book(), bookParents);
       }
     }
-    return new Hierarchy(head.version(), parents, parentsByBook);
+    return new Hierarchy(head.version(), parents, parentsByBook, removedBooks);
   }
 }

@@ -60,7 +60,9 @@ final class LossRecovery {
             .toList();
     // A primary that has the confirmation then has the guard too.
     FirmPropagation.publishGuard(grid);
-    if (!grid.compareAndSetClusterValue(LossConfirmation.VALUE_NAME, confirmedEpoch, lossEpoch)) {
+    if (confirmedEpoch != lossEpoch
+        && !grid.compareAndSetClusterValue(LossConfirmation.VALUE_NAME, confirmedEpoch, lossEpoch)
+        && grid.getClusterValue(LossConfirmation.VALUE_NAME) != lossEpoch) {
       throw new GridException("another loss was confirmed meanwhile; repeat this");
     }
     SortedSet<Integer> missedIds =

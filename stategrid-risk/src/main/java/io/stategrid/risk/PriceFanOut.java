@@ -31,7 +31,7 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
   private static final long TERMS_RETRY_INTERVAL_NS = 1_000_000_000;
   private static final long LOG_INTERVAL_NS = 10_000_000_000L;
 
-  /** A mark's age starts when it is applied, so an older tick would look new to a new holder. */
+  /** A new holder gets no older tick, because that may precede its import. */
   private static final long MAX_TICK_AGE_NS = 60_000_000_000L;
 
   private static final int PRICE = 1;
@@ -69,9 +69,7 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
     int missingValues;
     int sentValue;
 
-    /** Whether the update in flight is a {@link Publications.Tick}, with the following times. */
-    boolean hasSentPublication;
-
+    // The times of the tick in flight.
     long tickTimeNs;
     long publicationTimeMs;
     long sendTimeNs;
@@ -107,7 +105,6 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
   private final Subscription<Position> subscription;
   private final UpdateSession session;
   private final Completion completion;
-  private final Value<MarkArguments> mark = MarkArguments.SCHEMA.newValue();
   private final Value<Publications.Tick> tick =
       Publications.PUBLISH_TICK.getArgumentSchema().newValue();
   private final Value<Publications.TickResult> tickResult =
@@ -347,7 +344,6 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
             || (holding.missingValues == (PRICE | RATE) && !holding.hasSentRateLast);
     FxRate rate = sendsRate ? findRate(feed) : null;
     boolean isSubmitted;
-    holding.hasSentPublication = false;
     if (rate != null && feed.terms != null) {
       terms.set(TermsArguments.of(Map.of(feed.instrument, PositionTerms.of(feed.terms, rate))));
       isSubmitted = session.trySubmit(RiskModel.SET_TERMS, holding.book, terms, holding.index);
@@ -362,28 +358,16 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
     return isSubmitted;
   }
 
-  /** A tick with a time of its own is ordered by that, and any other by its publication. */
   private boolean submitTick(Holding holding) {
     Feed feed = holding.feed;
-    long price;
-    long markTime;
     synchronized (feed) {
-      price = feed.price;
-      markTime = feed.markTime;
+      tick.setLong(Publications.PRICE, feed.price);
+      tick.setLong(Publications.MARK_TIME, feed.markTime);
       holding.tickTimeNs = feed.tickTimeNs;
     }
-    if (markTime != 0) {
-      mark.setLong(MarkArguments.INSTRUMENT, feed.instrument);
-      mark.setBoolean(MarkArguments.USES_INSTRUMENT_SCALE, true);
-      mark.setLong(MarkArguments.PRICE, price);
-      mark.setLong(MarkArguments.MARK_TIME, markTime);
-      return session.trySubmit(RiskModel.MARK, holding.book, mark, holding.index);
-    }
-    holding.hasSentPublication = true;
     holding.publicationTimeMs = holding.queue.clock.toPartitionTimeMs(holding.tickTimeNs);
     holding.sendTimeNs = System.nanoTime();
     tick.setLong(Publications.INSTRUMENT, feed.instrument);
-    tick.setLong(Publications.PRICE, price);
     tick.setLong(Publications.PUBLICATION_TIME_MS, holding.publicationTimeMs);
     return session.trySubmit(Publications.PUBLISH_TICK, holding.book, tick, holding.index);
   }
@@ -399,7 +383,7 @@ final class PriceFanOut implements ChangeListener<Position>, RatePublisher.Liste
 
   private void completeUpdate(Holding holding, long nowNs) {
     holding.queue.inFlightCount--;
-    if (holding.hasSentPublication && completion.hasResult() && readClock(holding)) {
+    if (holding.sentValue == PRICE && completion.hasResult() && readClock(holding)) {
       holding.missingValues |= PRICE;
     } else if (completion.getOutcome() == Outcome.APPLIED) {
       appliedCount.incrementAndGet();

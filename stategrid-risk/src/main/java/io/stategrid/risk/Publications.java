@@ -9,15 +9,16 @@ import io.stategrid.Row;
 import io.stategrid.Value;
 
 /**
- * Stores the rates, and the ticks without a time of their own, of a {@link PricePublisher}. Each
- * carries the time of its publication on its partition's clock, so that a delayed one neither
- * replaces a newer value nor looks new. A time of 0 only asks for that clock.
+ * Stores the rates and ticks of a {@link PricePublisher}. Each carries the time of its publication
+ * on its partition's clock, so that a delayed one neither replaces a newer value nor looks new. A
+ * time of 0 only asks for that clock.
  */
 final class Publications {
   record Tick(
       long instrument,
       @DecimalPlaces(RiskModel.DECIMAL_PLACES) long price,
-      long publicationTimeMs) {}
+      long publicationTimeMs,
+      long markTime) {}
 
   record TickResult(RiskStatus status, long partitionTimeMs) {}
 
@@ -47,6 +48,8 @@ final class Publications {
   static final LongField<Tick> PRICE = PUBLISH_TICK.getArgumentSchema().getLongField("price");
   static final LongField<Tick> PUBLICATION_TIME_MS =
       PUBLISH_TICK.getArgumentSchema().getLongField("publicationTimeMs");
+  static final LongField<Tick> MARK_TIME =
+      PUBLISH_TICK.getArgumentSchema().getLongField("markTime");
   static final LongField<TickResult> PARTITION_TIME_MS =
       PUBLISH_TICK.getResultSchema().getLongField("partitionTimeMs");
 
@@ -61,9 +64,11 @@ final class Publications {
     long nowMs = context.getPartitionTimeMs();
     Row<Position> position = context.getRow(Position.TABLE, arguments.getLong(INSTRUMENT));
     int writeSeconds = position.getInt(Position.MARK_WRITE_SECONDS);
-    // A file's price is older than its import.
+    long markTime = arguments.getLong(MARK_TIME);
+    // A tick with a time of its own is ordered by that. A file's price is older than its import.
     boolean hasNewerTick =
-        writeSeconds != 0
+        markTime == 0
+            && writeSeconds != 0
             && !position.getBoolean(Position.IMPORTED)
             && publicationTimeMs + 2 * TOLERANCE_MS < nowMs
             && writeSeconds - toSeconds(publicationTimeMs + 2 * TOLERANCE_MS) > 0;
@@ -76,7 +81,7 @@ final class Publications {
                 BookRows.getExposureRow(context),
                 BookRows.getLimitRow(context),
                 arguments.getLong(PRICE),
-                0);
+                markTime);
     if (status == RiskStatus.APPLIED) {
       position.setInt(
           Position.MARK_WRITE_SECONDS,

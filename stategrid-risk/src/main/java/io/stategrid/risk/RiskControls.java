@@ -94,6 +94,15 @@ public final class RiskControls {
     return LossRecovery.confirmNewBooks(grid);
   }
 
+  /**
+   * Lets the halts and limits that release 0.4 has stored for the firm bind every book. Call it
+   * before creating one. Any {@link OrderChecker} of a firm with a limit, and any change of the
+   * firm, does so too.
+   */
+  public void completeUpgrade() {
+    FirmPropagation.publishFirstGuard(grid);
+  }
+
   /** Returns the book's desk, the firm if it is listed without one, or null. */
   public @Nullable RiskScope findParent(long book) {
     Hierarchy hierarchy = Hierarchy.readHierarchy(grid);
@@ -245,7 +254,7 @@ public final class RiskControls {
    */
   public List<Halt> listHalts(RiskScope scope) {
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      var _ = FirmPropagation.propagateGuard(grid);
+      var _ = FirmPropagation.propagateGuard(grid, grid.getClusterValue(FirmGuard.VALUE_NAME));
     }
     return readHalts(scope);
   }
@@ -295,6 +304,7 @@ public final class RiskControls {
 
   private void changeParent(RiskScope parent, LimitChange change) {
     List<Long> newBooks = change.listNewBooks();
+    long earlierGuard = grid.getClusterValue(FirmGuard.VALUE_NAME);
     HierarchyRows.Result result;
     do {
       // A book refuses orders until it is listed, so none changes unless all can.
@@ -306,7 +316,7 @@ public final class RiskControls {
     } while (result.status() == RiskStatus.OUT_OF_ORDER);
     if (parent.equals(RiskScope.FIRM)
         && (change.netLimit != UNCHANGED || change.grossLimit != UNCHANGED)) {
-      Set<Integer> missedIds = FirmPropagation.propagateGuard(grid);
+      Set<Integer> missedIds = FirmPropagation.propagateGuard(grid, earlierGuard);
       if (!missedIds.isEmpty()) {
         throw new GridException(
             "the firm's limits are changed, but for books outside the hierarchy the unavailable partitionIds=%s have not confirmed that"

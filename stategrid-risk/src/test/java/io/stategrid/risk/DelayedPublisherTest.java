@@ -78,6 +78,23 @@ class DelayedPublisherTest extends FirmFixture {
   }
 
   @Test
+  void delayedTickWithTimeOfItsOwnKeepsItsAge() throws InterruptedException {
+    grid.update(RiskModel.SET_MAX_MARK_AGE, 1, new MarkAgeArguments(1)).getValueOrThrow();
+    try (PricePublisher delayed = new PricePublisher(createDelayedGrid())) {
+      assertTrue(delayed.awaitDelivery(TIMEOUT));
+      connection = new CompletableFuture<>();
+      delayed.publishPrice(INSTRUMENT, 5, 2);
+      Thread.sleep(DELAY_MS);
+      connection.complete(null);
+      assertTrue(delayed.awaitDelivery(TIMEOUT));
+    }
+    assertEquals(5, grid.get(Position.TABLE, 1, INSTRUMENT).getValueOrThrow().markPrice());
+    assertEquals(
+        RiskStatus.NO_VALID_MARK,
+        grid.update(RiskModel.CHECK_MARK, 1, new InstrumentArguments(INSTRUMENT)).value().status());
+  }
+
+  @Test
   void deliveryIncludesHolderThatSubscriptionHasNotShown() {
     try (PricePublisher publisher = new PricePublisher(createDelayedGrid())) {
       assertTrue(publisher.awaitDelivery(TIMEOUT));

@@ -113,6 +113,22 @@ class FirmControlsTest {
   }
 
   @Test
+  void checkerAppliesFirmLimitOfEarlierReleaseAndKeepsDetachedBook() throws InterruptedException {
+    controls.changeLimits(DESK, new LimitChange().removeBooks(List.of(1L)));
+    firm.cluster.putRecord(1, BookControls.TABLE, BookControls.KEY, BookControls.NONE);
+    LimitChange change = new LimitChange().setNetLimit(LOW_LIMIT);
+    firm.grid.update(
+        HierarchyRows.CHANGE_HIERARCHY,
+        Firm.KEY,
+        new HierarchyRows.Change(FIRM, change, "", HierarchyRows.Result.NO_TRIAL));
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+
+    assertTrue(new OrderChecker(firm.grid).isListed(2));
+    FirmFixture.waitUntil(() -> firm.reserveDirectly(3) == RiskStatus.UNLISTED_BOOK);
+    assertEquals(APPLIED, firm.reserveDirectly(1));
+  }
+
+  @Test
   void firstLimitConfirmsNoLoss() {
     TradeArguments trade = new TradeArguments(7, 400, 1, "e1", "");
     firm.grid.update(new RiskModel().getTradeProcessor(), 9, trade).getValueOrThrow();

@@ -7,6 +7,7 @@ import io.stategrid.Grid;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,16 @@ class FirmSimulationTest {
   }
 
   private static Grid createProxy(InvocationHandler handler) {
+    InvocationHandler unwrappingHandler =
+        (proxy, method, arguments) -> {
+          try {
+            return handler.invoke(proxy, method, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
     return (Grid)
-        Proxy.newProxyInstance(Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, handler);
+        Proxy.newProxyInstance(
+            Grid.class.getClassLoader(), new Class<?>[] {Grid.class}, unwrappingHandler);
   }
 }

@@ -74,6 +74,11 @@ final class InMemoryCluster {
     timeMs += duration.toMillis();
   }
 
+  /** Stores a row as an earlier release has. */
+  synchronized <T> void putRecord(long routingKey, Table<T> table, Object key, T record) {
+    getBook(routingKey).putRecord(table, key, record);
+  }
+
   synchronized Backup createBackup() {
     Map<Long, Runnable> actions = new HashMap<>();
     booksByKey.forEach((key, book) -> actions.put(key, book.createBackup()));
@@ -143,10 +148,11 @@ final class InMemoryCluster {
     if (!hasCoordinator) {
       throw new GridException("no coordinator");
     }
-    if (clusterValues.getOrDefault(name, 0L) == expectedValue) {
+    boolean isExpected = clusterValues.getOrDefault(name, 0L) == expectedValue;
+    if (isExpected) {
       clusterValues.put(name, newValue);
     }
-    return clusterValues.getOrDefault(name, 0L) == newValue;
+    return isExpected;
   }
 
   private <A extends Record, R extends Record> UpdateResult<R> update(

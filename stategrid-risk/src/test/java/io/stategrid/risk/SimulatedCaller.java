@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.GridException;
 import io.stategrid.Processor;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
@@ -103,7 +104,10 @@ final class SimulatedCaller {
                         .getNode()
                         .getClusterAgent()
                         .getCatalog()
-                        .getClusterValue((String) arguments[0]);
+                        .getClusterValue((String) arguments[0])
+                        .value();
+                case "compareAndSetClusterValue" ->
+                    throw new GridException("no book is unlisted, so none needs the firm's guard");
                 case "getTermination" -> new CompletableFuture<>();
                 case "getPartitionId" -> process.getClient().getPartitionId((long) arguments[0]);
                 case "getLossEpoch" -> process.getNode().getLossEpoch();

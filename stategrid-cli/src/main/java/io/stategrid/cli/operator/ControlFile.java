@@ -118,8 +118,7 @@ record ControlFile(
     for (long book : bookIds) {
       List<Halt> halts = controls.listHalts(RiskScope.ofBook(book));
       // A book that has been removed from the hierarchy, or that has only some of its limits,
-      // refuses
-      // orders. So its import stays halted.
+      // refuses orders. So its import stays halted.
       if ((listedBooks.contains(book) || !controls.needsVerification(book))
           && halts.stream().noneMatch(halt -> halt.reason().equals(Halt.IMPORT_REASON))) {
         LimitUsage usage = controls.getUsage(RiskScope.ofBook(book));

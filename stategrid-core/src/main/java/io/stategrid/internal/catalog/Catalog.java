@@ -35,7 +35,7 @@ public final class Catalog {
   private final Map<Integer, ProcessorDeclaration> processorsById = new LinkedHashMap<>();
   private final List<Integer> ignoredTableIds;
   private final long restoreId;
-  private final Map<String, Long> clusterValues;
+  private final Map<String, ClusterValue> clusterValues;
   private final byte[] encoded;
 
   Catalog(
@@ -45,7 +45,7 @@ public final class Catalog {
       Collection<ProcessorDeclaration> processors,
       Collection<Integer> ignoredTableIds,
       long restoreId,
-      Map<String, Long> clusterValues) {
+      Map<String, ClusterValue> clusterValues) {
     this.clusterValues = Map.copyOf(clusterValues);
     this.restoreId = restoreId;
     this.revision = revision;
@@ -91,13 +91,12 @@ public final class Catalog {
     return restoreId;
   }
 
-  /** Returns the value with this name, or 0. Allocates nothing. */
-  public long getClusterValue(String name) {
-    Long value = clusterValues.get(name);
-    return value == null ? 0 : value;
+  /** Allocates nothing. */
+  public ClusterValue getClusterValue(String name) {
+    return clusterValues.getOrDefault(name, ClusterValue.UNSET);
   }
 
-  Map<String, Long> getClusterValues() {
+  Map<String, ClusterValue> getClusterValues() {
     return clusterValues;
   }
 

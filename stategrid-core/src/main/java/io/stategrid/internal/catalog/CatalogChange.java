@@ -16,8 +16,9 @@ import java.util.OptionalInt;
  * @param name the processor, the table or the cluster value
  * @param value the processor's version or 0 for all, the retention in nanoseconds, the table id,
  *     the backup id, or the new cluster value
+ * @param writeId that of a {@link ClusterValue}
  */
-public record CatalogChange(Kind kind, String name, long value) {
+public record CatalogChange(Kind kind, String name, long value, long writeId) {
   private static final int MAX_CLUSTER_VALUE_COUNT = 64;
   private static final int MAX_CLUSTER_VALUE_NAME_LENGTH = 100;
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -30,6 +31,10 @@ public record CatalogChange(Kind kind, String name, long value) {
     IGNORE_TABLE,
     END_RESTORE,
     SET_CLUSTER_VALUE
+  }
+
+  private CatalogChange(Kind kind, String name, long value) {
+    this(kind, name, value, 0);
   }
 
   /** Returns a change that retires or reinstates one version of a processor, or else all. */
@@ -57,12 +62,12 @@ public record CatalogChange(Kind kind, String name, long value) {
     return new CatalogChange(Kind.END_RESTORE, "", backupId);
   }
 
-  public static CatalogChange setClusterValue(String name, long value) {
+  public static CatalogChange setClusterValue(String name, long value, long writeId) {
     if (name.isEmpty() || name.length() > MAX_CLUSTER_VALUE_NAME_LENGTH) {
       throw new IllegalArgumentException(
           "name must have 1 to " + MAX_CLUSTER_VALUE_NAME_LENGTH + " characters");
     }
-    return new CatalogChange(Kind.SET_CLUSTER_VALUE, name, value);
+    return new CatalogChange(Kind.SET_CLUSTER_VALUE, name, value, writeId);
   }
 
   /**
@@ -77,11 +82,16 @@ public record CatalogChange(Kind kind, String name, long value) {
   }
 
   public void write(WireWriter writer) {
-    writer.writeVarint(KINDS.indexOf(kind)).writeString(name).writeVarint(value);
+    writer
+        .writeVarint(KINDS.indexOf(kind))
+        .writeString(name)
+        .writeVarint(value)
+        .writeVarint(writeId);
   }
 
   public static CatalogChange read(WireReader reader) {
-    return new CatalogChange(reader.readChoice(KINDS), reader.readString(), reader.readVarint());
+    return new CatalogChange(
+        reader.readChoice(KINDS), reader.readString(), reader.readVarint(), reader.readVarint());
   }
 
   private Catalog createCatalog(Catalog catalog, int revision) {
@@ -89,7 +99,7 @@ public record CatalogChange(Kind kind, String name, long value) {
     List<ProcessorDeclaration> processors = new ArrayList<>(catalog.getProcessors());
     List<Integer> ignoredTableIds = new ArrayList<>(catalog.getIgnoredTableIds());
     long restoreId = catalog.getRestoreId();
-    Map<String, Long> clusterValues = new HashMap<>(catalog.getClusterValues());
+    Map<String, ClusterValue> clusterValues = new HashMap<>(catalog.getClusterValues());
     switch (kind) {
       case RETIRE_PROCESSOR, REINSTATE_PROCESSOR -> changeProcessors(processors);
       case SET_RETENTION -> changeTable(tables);
@@ -107,12 +117,11 @@ public record CatalogChange(Kind kind, String name, long value) {
         clusterValues);
   }
 
-  private void changeClusterValue(Map<String, Long> clusterValues) {
-    clusterValues.put(name, value);
-    clusterValues.remove(name, 0L);
+  private void changeClusterValue(Map<String, ClusterValue> clusterValues) {
+    clusterValues.put(name, new ClusterValue(value, writeId));
     if (clusterValues.size() > MAX_CLUSTER_VALUE_COUNT) {
       throw new IllegalArgumentException(
-          "name=%s would exceed the limit of %d cluster values other than 0"
+          "name=%s would exceed the limit of %d cluster values"
               .formatted(name, MAX_CLUSTER_VALUE_COUNT));
     }
   }

@@ -20,7 +20,7 @@ import java.util.TreeMap;
  * catalog:   length | formatVersion u8 | revision | count | (name | value)* | count | table*
  *            | count | processor* | count | ignoredTableId*
  *            | restoreId (only during a restore, or before cluster values)
- *            | count | (name | value)* (the cluster values; absent if there are none)
+ *            | count | (name | value | writeId i64)* (the cluster values; absent if there are none)
  * table:     name | isCopied u8 | retentionNs (0 = none) | layout
  * processor: name | version | layout | layout | isRetired u8
  * layout:    count | (name | kind | decimalPlaces | count | constantName*)*
@@ -63,7 +63,11 @@ public final class CatalogCodec {
     if (hasClusterValues) {
       writer.writeList(
           List.copyOf(new TreeMap<>(catalog.getClusterValues()).entrySet()),
-          entry -> writer.writeString(entry.getKey()).writeVarint(entry.getValue()));
+          entry ->
+              writer
+                  .writeString(entry.getKey())
+                  .writeVarint(entry.getValue().value())
+                  .writeLong(entry.getValue().writeId()));
     }
     return writer.toByteArray();
   }
@@ -89,10 +93,12 @@ public final class CatalogCodec {
         reader.hasRemaining() ? readClusterValues(reader) : Map.of());
   }
 
-  private static Map<String, Long> readClusterValues(WireReader reader) {
-    Map<String, Long> values = new HashMap<>();
+  private static Map<String, ClusterValue> readClusterValues(WireReader reader) {
+    Map<String, ClusterValue> values = new HashMap<>();
     reader
-        .readList(() -> Map.entry(reader.readString(), reader.readVarint()))
+        .readList(() ->
+            Map.entry(
+                reader.readString(), new ClusterValue(reader.readVarint(), reader.readLong())))
         .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
     return values;
   }

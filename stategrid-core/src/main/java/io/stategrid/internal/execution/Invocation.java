@@ -322,7 +322,7 @@ final class Invocation implements ProcessorContext {
 
   @Override
   public long getClusterValue(String name) {
-    return catalog.getClusterValue(name);
+    return catalog.getClusterValue(name).value();
   }
 
   @Override

@@ -349,7 +349,7 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
 
   @Override
   public long getClusterValue(String name) {
-    return node.getClusterAgent().getCatalog().getClusterValue(name);
+    return node.getClusterAgent().getCatalog().getClusterValue(name).value();
   }
 
   @Override
@@ -357,7 +357,7 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
     return ClusterValueWriter.compareAndSet(
         this,
         node.getClusterAgent(),
-        CatalogChange.setClusterValue(name, newValue),
+        CatalogChange.setClusterValue(name, newValue, ClusterValueWriter.createWriteId()),
         expectedValue,
         config.getUpdateTimeout());
   }

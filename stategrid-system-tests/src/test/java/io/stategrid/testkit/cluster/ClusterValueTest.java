@@ -45,6 +45,8 @@ class ClusterValueTest {
       Grid grid = cluster.getMember(0);
       assertTrue(results.get((int) grid.getClusterValue(NAME) - 1).join());
       assertFalse(grid.compareAndSetClusterValue(NAME, 0, 9));
+      // Another member may have replaced that value already, so it proves no commit of this call.
+      assertFalse(grid.compareAndSetClusterValue(NAME, 0, grid.getClusterValue(NAME)));
       assertThrows(IllegalArgumentException.class, () -> grid.compareAndSetClusterValue("", 0, 1));
     }
   }

@@ -13,6 +13,6 @@ first write. A record whose check has read that counter or a later one belongs t
 The id of an older ended order is still accepted, and so is one that two processes use within the 5 ms of a record. Closed orders are on the replicas only: copying them would put 7 days of ids on every host.
 Such an order is over-reserved, and passes no limit.
 
-**Cost.** A holder must copy `risk.orders`. Each allowance takes 16 KiB more, and each check one more row and a hash of the id.
+**Cost.** A holder must copy `risk.orders`. Each allowance takes 16 KiB more, and each check one more row and a hash of the id. With the fix of bug 209, a check takes 1.65 us instead of 0.96 us; see [the figures](../decisions/silent-allowances.md#cost).
 
 **Test.** `AllowanceCheckTest.refusesIdOfUnrecordedOpenOrRecentOrder`; `AllowanceProcessorsTest.recordWithIdOfEarlierUngrantedOrderIsReservedInFull`.

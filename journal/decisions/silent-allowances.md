@@ -28,3 +28,15 @@ The rise applies to all of the book's allowances. A live holder divides its shar
 | As built | No violation in 51,038 states |
 | Without the previous epoch's low | An undervalued order in 6 steps |
 | A holder reports an epoch before its records | The same in 7 steps |
+
+## Cost
+
+Medians in ns, of three alternating runs with release 0.4: three members in one JVM, on four cores of a heavily loaded machine, with 1,000 instruments and random ticks. A processor's time is that of its function.
+The figures include the fixes of bugs 203, 209, O36 and O38, which were not timed apart.
+
+| Call | Release 0.4 | Now |
+| --- | --- | --- |
+| `MARK`, without an allowance | 351, 371, 380 | 401, 460, 411 |
+| `MARK`, with an allowance | 361, 341, 371 | 511, 491, 521 |
+| `RESERVE_ORDER` | 4,427, 4,457, 4,347 | 5,318, 5,138, 5,238 |
+| `tryReserve`, with up to 60,000 open orders | 951, 971, 961 | 1,622, 1,672, 1,663 |

@@ -30,6 +30,8 @@ import io.stategrid.Table;
  * @param unmarkedPositionCount the number of {@link UnmarkedPositions}
  * @param coversExposure whether the book has had an import or a priced trade, so that {@link
  *     RiskModel#RESERVE} counts its exposure even without an order
+ * @param compoundingEndEpoch the first {@code markEpoch} that no rise without a {@link
+ *     MarkRises.Low} affects
  */
 record BookControls(
     @DecimalPlaces(RiskModel.DECIMAL_PLACES) long grossLimit,
@@ -48,7 +50,8 @@ record BookControls(
     long listingVersion,
     boolean isDetached,
     long unmarkedPositionCount,
-    boolean coversExposure) {
+    boolean coversExposure,
+    long compoundingEndEpoch) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
    *
@@ -58,7 +61,8 @@ record BookControls(
 
   static final BookControls NONE =
       new BookControls(
-          NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, false);
+          NO_LIMIT, NO_LIMIT, NO_LIMIT, false, 0, false, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, false,
+          0);
   static final long KEY = 0;
   static final Table<BookControls> TABLE = Table.of("risk.book_controls", BookControls.class);
   static final LongField<BookControls> GROSS_LIMIT = TABLE.getSchema().getLongField("grossLimit");
@@ -83,6 +87,8 @@ record BookControls(
       TABLE.getSchema().getLongField("unmarkedPositionCount");
   static final BooleanField<BookControls> COVERS_EXPOSURE =
       TABLE.getSchema().getBooleanField("coversExposure");
+  static final LongField<BookControls> COMPOUNDING_END_EPOCH =
+      TABLE.getSchema().getLongField("compoundingEndEpoch");
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");
   static final BooleanField<BookControls> NEEDS_VERIFICATION =
       TABLE.getSchema().getBooleanField("needsVerification");

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.BookControls.ALLOWANCE_AMOUNT;
 import static io.stategrid.risk.BookControls.ALLOWANCE_RISE;
+import static io.stategrid.risk.BookControls.COMPOUNDING_END_EPOCH;
 import static io.stategrid.risk.BookControls.EARLIER_EPOCH_AMOUNT;
 import static io.stategrid.risk.BookControls.EPOCH_RISE;
 import static io.stategrid.risk.BookControls.MARK_EPOCH;
@@ -63,13 +64,22 @@ final class MarkRises {
     Row<BookControls> controls = BookControls.getRow(context);
     Row<Low> low = context.getRow(TABLE, instrument);
     long epoch = controls.getLong(MARK_EPOCH);
+    boolean canStore = low.exists() || !context.isRowMemoryLow();
     long age = low.exists() ? epoch - low.getLong(EPOCH) : Long.MAX_VALUE;
     double epochValue = age == 0 ? Math.min(oldValue, low.getDouble(EPOCH_VALUE)) : oldValue;
     double earlierValue =
         age > 1
             ? oldValue
             : Math.min(oldValue, low.getDouble(age == 0 ? EARLIER_VALUE : EPOCH_VALUE));
-    if (age != 0 || epochValue != low.getDouble(EPOCH_VALUE)) {
+    if (!low.exists() && epoch < controls.getLong(COMPOUNDING_END_EPOCH)) {
+      // It may have risen without a row, by at most the book's rise.
+      epochValue /= 1 + controls.getDouble(EPOCH_RISE);
+      earlierValue /= 1 + controls.getDouble(ALLOWANCE_RISE);
+    }
+    if (!canStore) {
+      // A full row memory would reject the insert, and the tick with it.
+      controls.setLong(COMPOUNDING_END_EPOCH, epoch + 2);
+    } else if (age != 0 || epochValue != low.getDouble(EPOCH_VALUE)) {
       low.setLong(EPOCH, epoch);
       low.setDouble(EPOCH_VALUE, epochValue);
       low.setDouble(EARLIER_VALUE, earlierValue);

@@ -70,6 +70,29 @@ class FullMemoryTest {
   }
 
   @Test
+  void risingTicksApplyAndRevalueSilentAllowance() throws InterruptedException {
+    grid.update(
+            AllowanceProcessors.REPORT, BOOK, new AllowanceBalance(1, "silent").createReport(100))
+        .getValueOrThrow();
+    while (addFiller() == Outcome.APPLIED) {}
+    assertEquals(200, publishMark(2));
+    assertEquals(400, publishMark(4));
+    for (long key = 0; key < fillerCount; key++) {
+      grid.delete(FILLERS, key, 0);
+    }
+    FirmFixture.waitUntil(() -> checker.reserveOrder(BOOK, createOrder("later")).isAccepted());
+    grid.update(RiskModel.CLOSE_ORDER, BOOK, new IdArguments("later")).getValueOrThrow();
+    assertEquals(800, publishMark(8));
+  }
+
+  /** Returns the book's long worst case afterwards. */
+  private long publishMark(long price) {
+    grid.update(RiskModel.MARK, BOOK, new MarkArguments(INSTRUMENT, price, price))
+        .getValueOrThrow();
+    return new RiskControls(grid).getUsage(RiskScope.ofBook(BOOK)).worstCases().longAmount();
+  }
+
+  @Test
   void allowanceRecordsItsLastOrderAndAcceptsNoMore() throws InterruptedException {
     checker.openAllowance(BOOK, "holder", 1000);
     FirmFixture.waitUntil(

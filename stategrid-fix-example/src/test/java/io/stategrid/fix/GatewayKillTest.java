@@ -210,8 +210,11 @@ class GatewayKillTest extends VenueModelFixture {
     model.fillOrder(model.findOrder("m"), 5, "");
 
     launchProcess("none");
+    session.awaitProcessing();
+    waitUntil(() -> getLimit(otherBook).unreconciledOrderCount() == 0);
     waitUntil(() -> getLimit().halted());
     assertEquals(5, getQuantity(INSTRUMENT));
+    assertTrue(getLimit().unreconciledOrderCount() > 0);
   }
 
   private void startProcess(String blockingEvent) throws Exception {

@@ -148,9 +148,10 @@ class GatewaySuspensionTest extends VenueModelFixture {
     assertTrading(0, 0);
   }
 
-  @Test
-  void logoutAtEndTimeSuspendsNothing() throws Exception {
-    session.numberFormat = "%08d";
+  @ParameterizedTest
+  @ValueSource(strings = {"%d", "%08d"})
+  void logoutAtEndTimeSuspendsNothing(String numberFormat) throws Exception {
+    session.numberFormat = numberFormat;
     LocalTime now = LocalTime.now(ZoneOffset.UTC).withNano(0);
     startGateway(
         "NonStopSession=N",

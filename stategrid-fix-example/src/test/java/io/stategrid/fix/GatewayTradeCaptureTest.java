@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import quickfix.DataDictionary;
 
 /** The venue's TradeCaptureReports and acknowledgements have only the fields of FIX 4.4. */
@@ -181,12 +182,21 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
   }
 
   @Test
-  @ExpectedToFail("No message tells an empty reply from one whose first entry is late.")
+  @ExpectedToFail(
+      value = "No message tells an empty reply from one whose first entry is late.",
+      withExceptions = AssertionFailedError.class)
   void grantsNothingBeforeLateFirstEntry() throws Exception {
     addTradeReport(Duration.ofHours(2), "571=R1");
-    tradeRequestHandler = request -> sendAcknowledgement(request, "750=0|748=0");
-    startGateway();
-    assertTrue(isRefusingOrders());
+    CompletableFuture<Map<Integer, String>> request = new CompletableFuture<>();
+    tradeRequestHandler = request::complete;
+    gateway = createGateway(grid, session, "StatementTimeout=600");
+    sendAcknowledgement(request.get(), "750=0|748=0");
+    for (int attempt = 0; attempt < 600; attempt++) {
+      assertTrue(isRefusingOrders());
+      Thread.sleep(100);
+    }
+    sendTradeReports(request.get());
+    assertTrading(100, 0);
   }
 
   /** Adds a purchase of 100 with ExecID=E1, unless {@code overrides} differ. */

@@ -17,8 +17,10 @@ reached `update_timeout`. From then on, each queue that serves its oldest item s
 
 Futures have no such limit. They wait up to their timeout, as documented, and the first rule keeps their throughput.
 
-A primary's window scale had a floor of 1/16, and lapsed 200 ms after a result. A long queue makes results rare, so it opened the windows that it should have closed.
-The scale now lasts while requests are in flight. Below 1/16 it limits each partition, but not their sum.
+A primary's window scale lapsed 200 ms after a result. A long queue makes results rare, so it opened the windows that it should have closed. The scale now lasts while requests are in flight.
+
+Even at its floor of 1/16, a window holds 150 short requests, which is 6 s of calls of 40 ms. I first let the scale fall to 1/255 for each partition. [That failed](../bugs/bug-364-slow-calls-fill-window.md),
+and throttled a slow partition's fast neighbours too, so it is gone. Instead a backlogged channel has in flight what it completes in three tenths of the timeout.
 
 ## What the primary does
 
@@ -47,12 +49,28 @@ the simulation's bound for slow hosts failed in seed 4. With the last step, 4 of
 
 A window that slides instead of emptying keeps long results in a buffer that compacts, so `LargeEntryTest` saw 4.6 MB instead of 2.6. That buffer now grows by half instead of doubling.
 
+## One book at seven times its capacity
+
+Four callers offered 25,000 calls/s of 200 us for 40 s, and repeated each update without a result. A fifth process sent 20/s to that book, and 20/s to another partition of its primary.
+The commits alternated on one 32-vCPU machine; the new one was `565d2829`.
+
+| | Release 0.4, three runs | With these rules, three runs |
+| --- | --- | --- |
+| CPU wait of the whole run of about 115 s, s | 25, 19, 91 | 443, 651, 53 |
+| Acknowledged in the worst second; in the median one | 0; 0 | 1,859, 1,919, 3,118; 3,574, 2,646, 3,467 |
+| `UNKNOWN` | 501,000 to 508,000 | 0 |
+| The fifth process's longest success in that book; in the other partition, ms | 9,900 to 10,000; 38 to 89 | 25 to 34; 20 to 34 |
+| Normal service after the load fell | Not within 5 s | In the third second |
+
+In the undisturbed run, the worst second had 84% of the best one. Independent testing halted a book of the risk model beside 450,000 offered fills/s: that took at most 0.4 s from
+another process, and 0.9 to 2.4 s from one that was flooding it, whose halt keeps its place behind its own fills.
+
 ## On 60 machines
 
 The question, written before the run: does the hottest book of `full-maintenance` still stop on saturated hosts, where each of 240 callers has the smallest window, and do smaller
 windows cost throughput there? One machine cannot hold that run.
 
-60 VMs of 4 cores, untuned, with `fsync` and `max_read_lead=4ms`; one run each on the same VMs, the new code first. It lacked the last step above and the fix of 362. Neither had a violation.
+60 VMs of 4 cores, untuned, with `fsync` and `max_read_lead=4ms`; one run each on the same VMs, the new code first. It had the scale down to 1/255, and lacked the last step above and the fixes of 362 and 364. Neither had a violation.
 
 | | Release 0.4 | With these rules |
 | --- | --- | --- |
@@ -63,6 +81,6 @@ windows cost throughput there? One machine cannot hold that run.
 | Local reads, %; cores | 68.2; 125 | 71.7; 124 |
 | Acknowledged fills; marks in the 20 s after the faults, % | 100.0; 98.3 | 99.7; 95.5 |
 
-The collapse is gone, but **the goals of every fill and 2 s are missed.** Nearly all remaining failures are `NOT_APPLIED`, and most of those after the faults are on the same few hosts in both runs.
-Those hosts are saturated; the outages at the two leaves were not traced. The last row is worse. One run cannot tell whether that is noise or a cost: the runner submits from one loop, so back pressure from
+The collapse is gone, but **the goals of every fill and 2 s are missed.** Nearly all remaining failures are `NOT_APPLIED`, and after the faults the same four hosts have the most in both runs.
+Those had 0.15 to 0.48 idle cores. The outages at the two leaves were not traced. The last row is worse. One run cannot tell whether that is noise or a cost: the runner submits from one loop, so back pressure from
 one partition holds up its updates to all, and it drops those that are 5 s late.

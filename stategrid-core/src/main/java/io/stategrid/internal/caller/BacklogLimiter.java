@@ -7,8 +7,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * update_timeout} at the measured rate. An accepted update thus completes in time, and a backlog
  * ends soon after its overload. See journal/decisions/sustained-overload.md.
  *
- * <p>The rate is measured from one result to another, while updates wait. A burst is therefore
- * accepted, and so are the updates that wait through an outage.
+ * <p>It also limits the requests in flight to three times that count. A send window counts bytes,
+ * and holds more slow calls than their timeout allows.
+ *
+ * <p>The rate is measured from one result to another, while updates wait, and the higher of the
+ * last two intervals counts. A burst is therefore accepted, and so are the updates that wait
+ * through an outage.
  */
 final class BacklogLimiter {
   private static final int UNLIMITED = Integer.MAX_VALUE;
@@ -18,6 +22,9 @@ final class BacklogLimiter {
   /** Beside a backlog of other sessions or of futures, each session keeps this part. */
   private static final int SHARE_DIVISOR = 4;
 
+  /** Below half of the timeout, which a late update has left when it is sent. */
+  private static final int MAX_WAITS_IN_FLIGHT = 3;
+
   private final long maxWaitNs;
 
   /** How many updates one session may have in flight. Without a backlog, nobody writes it. */
@@ -25,6 +32,7 @@ final class BacklogLimiter {
 
   private boolean hasBacklog;
   private int maxBacklogCount = UNLIMITED;
+  private int lastBacklogCount;
   private long intervalStartNs;
 
   /** The results since the one that began the interval, or -1 before that one. */
@@ -39,6 +47,11 @@ final class BacklogLimiter {
     return sessionLimit;
   }
 
+  /** Returns how many requests may be sent without a result. */
+  long getMaxSentCount() {
+    return (long) MAX_WAITS_IN_FLIGHT * maxBacklogCount;
+  }
+
   void recordResult(long nowNs) {
     if (!hasBacklog) {
       return;
@@ -47,7 +60,9 @@ final class BacklogLimiter {
     if (++resultCount == 0) {
       intervalStartNs = nowNs;
     } else if (elapsedNs > maxWaitNs / INTERVALS_PER_MAX_WAIT) {
-      maxBacklogCount = (int) Math.ceil((double) resultCount * maxWaitNs / elapsedNs);
+      int backlogCount = (int) Math.ceil((double) resultCount * maxWaitNs / elapsedNs);
+      maxBacklogCount = Math.max(backlogCount, lastBacklogCount);
+      lastBacklogCount = backlogCount;
       intervalStartNs = nowNs;
       resultCount = 0;
     }
@@ -64,6 +79,7 @@ final class BacklogLimiter {
     hasBacklog = unsentCount > 0;
     if (!hasBacklog) {
       maxBacklogCount = UNLIMITED;
+      lastBacklogCount = 0;
       resultCount = -1;
     }
     int limit = UNLIMITED;

@@ -245,6 +245,7 @@ final class RequestChannel {
       repeatRequestsOfLostResults(runTimeNs);
     }
     long limit = Math.min(failLateUpdates(), awaitedSequence + MAX_SENT_COUNT);
+    limit = Math.min(limit, awaitedSequence + backlogLimiter.getMaxSentCount());
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
     long firstUnsentSequence = unsentSequence;

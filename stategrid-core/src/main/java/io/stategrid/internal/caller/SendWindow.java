@@ -21,12 +21,6 @@ final class SendWindow {
   /** One partition may use the limit. This fraction of it is added for the primary's others. */
   private static final int RESERVE_DIVISOR = 8;
 
-  /**
-   * One slow duty cycle overestimates the primary's queue, and must not stop an ordinary load. A
-   * lower scale therefore limits only each partition's own requests.
-   */
-  private static final int MIN_SHARED_SCALE = 16;
-
   private static final long MAX_LATENCY_NS = 100_000_000;
 
   /** Otherwise callers that were busy at different times could all send a large burst together. */
@@ -103,10 +97,10 @@ final class SendWindow {
       if (usedBytes == 0 && runTimeNs > shareEndRunTimeNs) {
         scale = ResultRecord.WHOLE_SHARE;
       }
-      int sharedLimitBytes = getLimitBytes(Math.max(scale, MIN_SHARED_SCALE), runTimeNs);
+      int currentLimitBytes = getLimitBytes(runTimeNs);
       if (precedingCount > 0
-          && (usedBytes >= sharedLimitBytes + (sharedLimitBytes - partitionBytes) / RESERVE_DIVISOR
-              || partitionBytes >= getLimitBytes(scale, runTimeNs))) {
+          && usedBytes
+              >= currentLimitBytes + (currentLimitBytes - partitionBytes) / RESERVE_DIVISOR) {
         return false;
       }
       release(update);
@@ -136,9 +130,9 @@ final class SendWindow {
     }
   }
 
-  private int getLimitBytes(int limitScale, long runTimeNs) {
+  private int getLimitBytes(long runTimeNs) {
     int wholeBytes = runTimeNs > shareEndRunTimeNs ? limitBytes : Math.max(limitBytes, shareBytes);
-    return wholeBytes * limitScale / ResultRecord.WHOLE_SHARE;
+    return wholeBytes * scale / ResultRecord.WHOLE_SHARE;
   }
 
   private static int computeCharge(PendingUpdate update) {

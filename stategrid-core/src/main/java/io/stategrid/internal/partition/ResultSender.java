@@ -45,6 +45,9 @@ final class ResultSender {
    */
   private static final long MAX_BURST_NS = 100_000_000;
 
+  /** One slow duty cycle overestimates the queue, and must not stop an ordinary load. */
+  private static final int MIN_WINDOW_SCALE = 16;
+
   /** The counts of recent results are halved at this interval. */
   private static final long HALF_LIFE_NS = 100_000_000;
 
@@ -178,7 +181,7 @@ final class ResultSender {
     long targetNs =
         Math.max(MIN_TARGET_DRAIN_TIME_NS, TARGET_DRAIN_TICK_COUNT * context.getTickIntervalNs());
     long scale = ResultRecord.WHOLE_SHARE * targetNs / Math.max(meanDrainTimeNs, targetNs);
-    windowScale = (int) Math.max(scale, 1);
+    windowScale = (int) Math.max(scale, MIN_WINDOW_SCALE);
   }
 
   void flush() {

@@ -19,6 +19,7 @@ import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.testkit.simulation.CounterCluster.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -162,6 +163,26 @@ class SustainedOverloadTest {
         "earlyCount=" + earlyCount + " lateCount=" + lateCount);
     assertEquals(0, getCount(Outcome.UNKNOWN));
     assertTrue(getCount(Outcome.NOT_APPLIED) > 0, "the backlog has not reached update_timeout");
+  }
+
+  @Test
+  void slowCallsKeepTheirThroughputWhileBacklogReachesTimeout() {
+    List<UpdateSession> sessions = new ArrayList<>();
+    Value<Counter> arguments = slowIncrement.getArgumentSchema().newValue();
+    arguments.set(new Counter(20_000_000, ""));
+    long[] counts = new long[Outcome.values().length];
+
+    // Four times the capacity for 15 s. A session for each call stands for futures.
+    for (int count = 0; count < 3000; count++) {
+      sessions.add(nonReplicas.getFirst().getNode().openSession(1));
+      assertTrue(sessions.getLast().trySubmit(slowIncrement, KEY, arguments, 0));
+      grid.cluster.runFor(Duration.ofMillis(5));
+    }
+    grid.cluster.runFor(UPDATE_TIMEOUT);
+    sessions.forEach(session -> session.poll(each -> counts[each.getOutcome().ordinal()]++));
+
+    assertTrue(counts[Outcome.APPLIED.ordinal()] > 0.8 * 15 * 50, Arrays.toString(counts));
+    assertEquals(0, counts[Outcome.UNKNOWN.ordinal()]);
   }
 
   @Test

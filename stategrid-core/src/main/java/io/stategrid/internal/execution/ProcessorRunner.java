@@ -11,6 +11,7 @@ import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
+import io.stategrid.internal.protocol.MessageType;
 import io.stategrid.internal.schema.CallLoan;
 import io.stategrid.internal.schema.CallValue;
 import io.stategrid.internal.schema.ValueBuffer;
@@ -377,6 +378,10 @@ public final class ProcessorRunner {
     if (!isRestoreStep && !isOneRecord(buffer, offset, length)) {
       writeFailure(entry, "the row of length=" + length + " is malformed");
       return;
+    }
+    if (isRestoreStep) {
+      // RESTORE_PROGRESS has no content. It keeps the joins that await the restore from timing out.
+      context.getWriter().begin(MessageType.RESTORE_PROGRESS).broadcast();
     }
     try {
       int end =

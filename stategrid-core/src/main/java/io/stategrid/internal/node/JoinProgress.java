@@ -7,6 +7,7 @@ package io.stategrid.internal.node;
 public final class JoinProgress {
   private final Node node;
   private int maxStepCount;
+  private long restoreStepCount;
 
   public JoinProgress(Node node) {
     this.node = node;
@@ -17,6 +18,8 @@ public final class JoinProgress {
     int previousCount = maxStepCount;
     int stepCount = node.getClusterAgent().countJoinSteps() + node.getHostCopy().getReadableCount();
     maxStepCount = Math.max(maxStepCount, stepCount);
-    return maxStepCount > previousCount;
+    long previousRestoreStepCount = restoreStepCount;
+    restoreStepCount = node.getRestoreStepCount();
+    return maxStepCount > previousCount || restoreStepCount > previousRestoreStepCount;
   }
 }

@@ -9,6 +9,7 @@ import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.listener.ListenerAgent;
 import io.stategrid.internal.memory.RowMemoryMonitor;
 import io.stategrid.internal.partition.PartitionAgent;
+import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MalformedMessageException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
@@ -99,6 +100,7 @@ final class MessageDispatcher implements MessageHandler {
       case MessageType.CLOSED_LOOP -> closedLoop.onAnnouncement();
       case MessageType.EVERY_CHANGE -> conflation.onAnnouncement(reader);
       case MessageType.ROW_MEMORY -> partitions.onRowMemory(sourceId, reader);
+      case MessageType.RESTORE_PROGRESS -> context.increment(Counter.RESTORE_STEPS);
       case MessageType.ROW_USAGE -> rowMemoryMonitor.onNeighborUsage(sourceId, reader);
       case MessageType.BLOCKING_CALLS -> runner.getQuarantine().onBlockingCalls(sourceId, reader);
       case MessageType.RESULTS -> updates.onResults(sourceId, reader);

@@ -32,6 +32,7 @@ import io.stategrid.internal.partition.PartitionAgent;
 import io.stategrid.internal.platform.AddressResolver;
 import io.stategrid.internal.platform.Platform;
 import io.stategrid.internal.platform.Waker;
+import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.Partitioner;
 import io.stategrid.internal.storage.DataDirectory;
@@ -349,8 +350,9 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     return declarations.getCatalog().getRestoreId() != 0;
   }
 
-  int getPartitionCount() {
-    return context.getConfig().getPartitionCount();
+  /** Returns how many steps of a restore this member has heard of. */
+  long getRestoreStepCount() {
+    return context.getCount(Counter.RESTORE_STEPS);
   }
 
   public LocalReader getLocalReader() {

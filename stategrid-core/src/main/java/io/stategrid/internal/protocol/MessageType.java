@@ -33,6 +33,7 @@ public final class MessageType {
   public static final byte COPY_CANDIDATE = 100;
   public static final byte COPY_STALL = 101;
   public static final byte LOAD_PROGRESS = 110;
+  public static final byte RESTORE_PROGRESS = 111;
 
   public static final byte EXIT_REPORT = 125;
   public static final byte STATISTICS_REQUEST = 126;

@@ -154,11 +154,12 @@ class OnlineBackupTest {
     fillCells();
     saveBackup();
     createTargetCluster(1, 7);
+    CatalogChanges.applyChange(cluster, CatalogChange.setRetention("ids", Duration.ofSeconds(8)));
     cluster.runFor(Duration.ofSeconds(2));
     JoinProgress progress = new JoinProgress(cluster.getProcesses().getFirst().getNode());
     progress.pollProgress();
-    cluster.runFor(Duration.ofMillis(100));
-    assertFalse(progress.pollProgress());
+    cluster.runFor(Duration.ofSeconds(5));
+    assertFalse(progress.pollProgress(), "expiry marks are no progress");
 
     restoreBackup(1);
 

@@ -12,8 +12,11 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A holder with a verified allowance of 100, whose updates the test delays and repeats. */
 class AllowanceProcessorsTest extends BookFixture {
@@ -144,22 +147,27 @@ class AllowanceProcessorsTest extends BookFixture {
         IllegalArgumentException.class,
         () -> controls.releaseAllowance(BOOK, HOLDER_ID, workingOrders));
     assertTrue(controls.revokeAllowance(BOOK, HOLDER_ID));
+    assertThrows(IllegalArgumentException.class, () -> controls.releaseAllowance(BOOK, HOLDER_ID));
     assertAmounts(90, 10, 0);
     assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID, workingOrders));
     assertEquals(State.ENDED, sendReport(balance.createReport(50)).state());
     assertAmounts(0, 25, 0);
   }
 
-  @Test
-  void releaseNeedsStatementOfHoldersSource() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseNeedsStatementOfHoldersSource(boolean passesOrders) {
+    BooleanSupplier release =
+        () ->
+            passesOrders
+                ? controls.releaseAllowance(BOOK, HOLDER_ID, List.of())
+                : controls.releaseAllowance(BOOK, HOLDER_ID);
     reconcileBook();
     acceptOrder(SOURCE + "/a", 20);
     controls.revokeAllowance(BOOK, HOLDER_ID);
-    assertThrows(
-        IllegalArgumentException.class,
-        () -> controls.releaseAllowance(BOOK, HOLDER_ID, List.of()));
+    assertThrows(IllegalArgumentException.class, release::getAsBoolean);
     reconcileBook(createStatus("a", 0, 20));
-    assertTrue(controls.releaseAllowance(BOOK, HOLDER_ID));
+    assertTrue(release.getAsBoolean());
     assertAmounts(0, 20, 0);
   }
 

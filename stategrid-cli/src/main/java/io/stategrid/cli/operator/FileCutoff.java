@@ -48,7 +48,7 @@ final class FileCutoff {
   }
 
   void setFileTime(Instant lastModifiedTime) {
-    fileTime = lastModifiedTime;
+    fileTime = lastModifiedTime.plus(FILE_TIME_PRECISION);
   }
 
   void setExecutionRetention(Duration retention) {
@@ -90,9 +90,7 @@ final class FileCutoff {
   AssumedCutoff assumeCutoff(long firstStartTimeMs) {
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(
-            fileTime.plus(FILE_TIME_PRECISION).toEpochMilli(), earliestTimeMs, firstStartTimeMs),
-        firstStartTimeMs);
+        Math.clamp(fileTime.toEpochMilli(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
   }
 
   /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */

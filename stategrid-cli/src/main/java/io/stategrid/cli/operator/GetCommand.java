@@ -104,7 +104,7 @@ public final class GetCommand extends ClusterCommand {
                 : describeHeadroom(limit, exposure)));
     parentHalts.lines().forEach(output::println);
     for (int index = 0; index < positions.size(); index++) {
-      String markNote = markNotes.get(index);
+      String markNote = markNotes.get(index) + describeRateAge(terms.get(index), limit);
       Instrument instrument = instruments.get(index);
       Row<PositionTerms> termsRow = terms.get(index);
       printRow(
@@ -184,6 +184,13 @@ public final class GetCommand extends ClusterCommand {
       }
     }
     return !instruments.equals(previous);
+  }
+
+  private static String describeRateAge(Row<PositionTerms> terms, Row<BookLimit> limit) {
+    FxRate rate = new FxRate("", terms.get().fxRate(), terms.get().fxRateTimeMs());
+    return rate.isValid(System.currentTimeMillis(), limit.get().maxMarkAgeSeconds())
+        ? ""
+        : " (fx_rate has expired)";
   }
 
   private static String describeTerms(

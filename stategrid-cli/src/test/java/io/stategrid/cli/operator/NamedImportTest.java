@@ -213,8 +213,7 @@ final class NamedImportTest {
             new Registry(grid).getBookId("Zürich"),
             new MarkAgeArguments(1))
         .getValueOrThrow();
-    cluster.waitForOutput("no valid mark", "get", "Zürich", "FDAX");
-    Thread.sleep(1000); // A mark's age has whole seconds, and a rate's has milliseconds.
+    cluster.waitForOutput("fx_rate has expired", "get", "Zürich", "FDAX");
     String text = POSITIONS + "Zürich,FDAX,2,100\n";
     runOnFile("import", text, "--overwrite", "--as-of=now")
         .assertMatches(0, "rates of [EUR] have expired in the books [Zürich]");

@@ -129,6 +129,24 @@ class RunCommandTest {
   }
 
   @Test
+  void appliesBlockingUpdatesUnderFirmLimit() throws IOException {
+    Files.writeString(
+        scenario,
+        """
+        topology: {hosts: 3}
+        grid: {partition_count: 8}
+        data: {books: 10, instruments: 5, positions: 10, limit_utilization: 2}
+        phases:
+          - {duration: 5s, updates_per_second: 10, reads_per_second: 10, blocking_updates: true,
+             orders: {per_second: 10, gateways_per_book: 2, fill_share: 0.1, lifetime: 1s}}
+        """);
+
+    assertEquals(0, runScenario("run", output), console::toString);
+
+    assertTrue(readReport().at("/phases/0/blocking_update_p50_us").isNumber(), console::toString);
+  }
+
+  @Test
   void checksBatchReadsAndRowHandlesThroughPause() throws IOException {
     String phases =
         """

@@ -1,9 +1,11 @@
 package io.stategrid.scenario.worker;
 
 import io.stategrid.Grid;
+import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.AmountArguments;
+import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskResult;
 import io.stategrid.scenario.definition.Phase;
@@ -61,6 +63,9 @@ final class BlockingCaller {
       Scenario scenario, MetricsRecorder metrics, long startNs, BooleanSupplier isStopRequested) {
     for (int index = 0; index < BOOK_COUNT; index++) {
       grid.update(RiskModel.CREATE_BOOK, (long) firstBook + index, new AmountArguments(BOOK_LIMIT));
+      if (scenario.hasOrders()) {
+        detachBook(firstBook + index);
+      }
     }
     long endNs = startNs + scenario.getDurationNs();
     int index = 0;
@@ -75,6 +80,15 @@ final class BlockingCaller {
       } else {
         LockSupport.parkNanos(10_000_000);
       }
+    }
+  }
+
+  /** Orders give the firm a limit, under which an unlisted book rejects every reservation. */
+  private void detachBook(int book) {
+    try {
+      new RiskControls(grid).detachBook(book);
+    } catch (GridException | IllegalArgumentException _) {
+      // A fault failed this call or the creation. Rejected updates have an infinite latency.
     }
   }
 

@@ -37,9 +37,15 @@ class SustainedOverloadTest {
   private static final int CAPACITY_PER_SECOND = 1000;
   private static final Counter SLOW_CALL = new Counter(1_000_000_000 / CAPACITY_PER_SECOND, "");
 
+  public record Delay(long durationNs) {}
+
   /** Increments the counter, and takes as many nanoseconds as its argument says. */
   private final Processor<Counter, Counter> slowIncrement =
       Processor.of("slow_increment", 1, Counter.class, Counter.class, this::incrementSlowly);
+
+  /** Its records have a fixed length, so even the smallest send window holds 150 calls. */
+  private final Processor<Delay, Delay> block =
+      Processor.of("block", 1, Delay.class, Delay.class, this::blockPrimary);
 
   private final CounterCluster grid =
       new CounterCluster(
@@ -48,6 +54,7 @@ class SustainedOverloadTest {
           config ->
               config
                   .addProcessor(slowIncrement)
+                  .addProcessor(block)
                   .setPartitionCount(1)
                   .setUpdateTimeout(UPDATE_TIMEOUT));
   private final SimulatedProcess primary = grid.getPrimary();
@@ -168,20 +175,26 @@ class SustainedOverloadTest {
   @Test
   void slowCallsKeepTheirThroughputWhileBacklogReachesTimeout() {
     List<UpdateSession> sessions = new ArrayList<>();
-    Value<Counter> arguments = slowIncrement.getArgumentSchema().newValue();
-    arguments.set(new Counter(20_000_000, ""));
+    Value<Delay> arguments = block.getArgumentSchema().newValue();
+    arguments.set(new Delay(50_000_000));
     long[] counts = new long[Outcome.values().length];
 
-    // Four times the capacity for 15 s. A session for each call stands for futures.
+    // Ten times the capacity for 15 s. A session for each call stands for futures.
     for (int count = 0; count < 3000; count++) {
-      sessions.add(nonReplicas.getFirst().getNode().openSession(1));
-      assertTrue(sessions.getLast().trySubmit(slowIncrement, KEY, arguments, 0));
-      grid.cluster.runFor(Duration.ofMillis(5));
+      UpdateSession session = nonReplicas.getFirst().getNode().openSession(1);
+      sessions.add(session);
+      var _ =
+          grid.cluster
+              .getScheduler()
+              .schedule(count * 5_000_000L, () -> session.trySubmit(block, KEY, arguments, 0));
     }
-    grid.cluster.runFor(UPDATE_TIMEOUT);
-    sessions.forEach(session -> session.poll(each -> counts[each.getOutcome().ordinal()]++));
+    grid.cluster.runFor(UPDATE_TIMEOUT.plusSeconds(16));
+    // The first window is sent before a rate is known, so only the last 9 s count.
+    sessions
+        .subList(1200, sessions.size())
+        .forEach(session -> session.poll(each -> counts[each.getOutcome().ordinal()]++));
 
-    assertTrue(counts[Outcome.APPLIED.ordinal()] > 0.8 * 15 * 50, Arrays.toString(counts));
+    assertTrue(counts[Outcome.APPLIED.ordinal()] > 0.8 * 9 * 20, Arrays.toString(counts));
     assertEquals(0, counts[Outcome.UNKNOWN.ordinal()]);
   }
 
@@ -305,6 +318,11 @@ class SustainedOverloadTest {
       var _ =
           grid.cluster.getScheduler().schedule(delay.toNanos(), () -> dueDeliveries.add(delivery));
     });
+  }
+
+  private void blockPrimary(
+      ProcessorContext unusedContext, Value<Delay> delay, Value<Delay> unusedResult) {
+    primary.blockProcessorCall(delay.get().durationNs(), false);
   }
 
   private void incrementSlowly(

@@ -1,5 +1,7 @@
 # Bugs of 1d28820
 
+[Those of release 0.4](bugs-of-0.4.md) have their own index.
+
 Independent model-run testing of `1d28820` found the bugs 1 to 158. The K numbers are limits that its manual admitted. The N numbers
 were found while these were fixed, some of them in the fixes; their files are named `bug-new-*`. A partly fixed or open bug is in
 the [known issues](../../docs/operations/known-issues.md). The journal of the rewrite that was not shipped names no bug of `1d28820`

@@ -8,7 +8,7 @@ import picocli.CommandLine.IVersionProvider;
 /** Prints the release, and the artifacts' version that Maven has recorded in the jar. */
 final class VersionProvider implements IVersionProvider {
   /** The first heading of CHANGELOG.md. */
-  private static final String RELEASE = "0.4";
+  private static final String RELEASE = "0.5";
 
   private static final String RESOURCE =
       "/META-INF/maven/io.stategrid/stategrid-cli/pom.properties";

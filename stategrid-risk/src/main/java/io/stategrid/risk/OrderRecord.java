@@ -30,7 +30,11 @@ record OrderRecord(
    */
   static final int MAX_BATCH_SIZE = 24;
 
-  private static final int ORDER_ROWS_LENGTH = 800;
+  private static final int ORDER_ROWS_LENGTH = 840;
+
+  /** The position and the log pages of {@link TradeTimes#recordLateGrant}. */
+  private static final int LATE_FILL_ROWS_LENGTH = 700;
+
   private static final int INSTRUMENT_ROWS_LENGTH = 400;
   private static final int SHARED_LEVELS_LENGTH = 5 * PriceLevels.CHUNK_LENGTH;
 
@@ -139,6 +143,9 @@ record OrderRecord(
         levelsLength > SHARED_LEVELS_LENGTH
             ? PriceLevels.CHUNK_LENGTH + INSTRUMENT_ROWS_LENGTH
             : instruments.add(order.instrument()) ? levelsLength + INSTRUMENT_ROWS_LENGTH : 0;
+    if (OrderRows.getState(context, order.orderId()).getLong(OrderState.EXCLUDED_QUANTITY) != 0) {
+      sharedLength += LATE_FILL_ROWS_LENGTH;
+    }
     return ORDER_ROWS_LENGTH + 4 * order.orderId().length() + holder.length() + sharedLength;
   }
 

@@ -5,4 +5,4 @@
 - **Cause:** The first report with an id won, a bust's terms were overwritten instead of compared, and an entry with `ExecRefID` was not resolved at all.
 - **Fix:** Each amendment is matched, in the reply's order, against the histories of the listed trades. Its account, instrument, side and order must agree, its own `TradeDate` wins, and any other ambiguity is unreadable. A bust takes the newest listed quantity, unless it states one that the trade never had.
 - **Cost:** The request for 8 days now also follows a bust with an `ExecRefID` whose trade is not listed.
-- **Test:** `GatewayTradeCaptureTest.bustNamesTradeOfItsDayIfReportIdsRestart`, `bustHasQuantityOfNewestListedCorrection`, `appliesAmendmentOfTradeThatPrecedesTheCursor`.
+- **Test:** `GatewayTradeCaptureTest.bustNamesTradeOfItsDayIfReportIdsRestart`, `bustHasQuantityOfNewestListedCorrection`, `bustWithItsOwnTradeDateReversesItsTradeOnce`.

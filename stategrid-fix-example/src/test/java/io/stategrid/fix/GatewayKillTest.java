@@ -2,7 +2,6 @@ package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
@@ -13,10 +12,14 @@ import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.testkit.cluster.TestProcesses;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,9 @@ class GatewayKillTest extends VenueModelFixture {
 
   private Path gridFile;
   private Process process;
+
+  /** The lines of the running process, and then an empty one. */
+  private BlockingQueue<String> outputLines;
 
   @BeforeEach
   void writeGridProperties() throws IOException {
@@ -227,6 +233,20 @@ class GatewayKillTest extends VenueModelFixture {
         TestProcesses.createJvm(
                 SuspendingGateway.class, gridFile, writeSettings(session), blockingEvent)
             .start();
+    // The gateway prints two lines for each update, and would block at a full pipe.
+    BufferedReader output = process.inputReader();
+    BlockingQueue<String> lines = new LinkedBlockingQueue<>();
+    outputLines = lines;
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            output.lines().forEach(lines::add);
+          } catch (UncheckedIOException _) {
+            // Destroying the process closes the stream.
+          }
+          lines.add("");
+        });
   }
 
   private void signalGateway(String signalName) throws Exception {
@@ -246,10 +266,10 @@ class GatewayKillTest extends VenueModelFixture {
     process.outputWriter().append(id + " " + book + " 7 100 1.00\n").flush();
   }
 
-  private String readLineWithPrefix(String prefix) throws IOException {
+  private String readLineWithPrefix(String prefix) throws InterruptedException {
     while (true) {
-      String line = process.inputReader().readLine();
-      assertNotNull(line, "the gateway exited before a line with prefix=" + prefix);
+      String line = outputLines.take();
+      assertFalse(line.isEmpty(), "the gateway exited before a line with prefix=" + prefix);
       if (line.startsWith(prefix)) {
         return line;
       }

@@ -78,6 +78,18 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
     assertEquals(0, getQuantity(8));
   }
 
+  @Test
+  void bustWithItsOwnTradeDateReversesItsTradeOnce() throws Exception {
+    addTradeReport(Duration.ofHours(2), "571=R1");
+    addTradeReport(Duration.ZERO, "571=R2|150=H|19=E1|17=E2");
+    startGateway();
+    assertTrading(0, 0);
+
+    tradeReports.set(1, VenueModel.editReport(tradeReports.get(1), "75=20990101"));
+    skipNumber();
+    assertTrading(0, 0);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"32=", "32=100"})
   void bustHasQuantityOfNewestListedCorrection(String quantityField) {

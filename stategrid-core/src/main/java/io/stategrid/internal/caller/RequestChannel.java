@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * shows that others were lost, unless they follow within the reorder timeout.
  *
  * <p>An update that has waited too long to get its result in time is never sent. A backlog would
- * otherwise send each one just before its deadline, and none would succeed.
+ * otherwise send each one just before its deadline, and none would succeed. It still completes only
+ * at its deadline, so a caller that repeats it does not add load sooner than it expects.
  */
 final class RequestChannel {
   private static final int REQUEST_HEADER_LENGTH = 14;
@@ -67,6 +68,9 @@ final class RequestChannel {
 
   /** How many updates the last delivery loaded, which predicts the next one. */
   private int loadedDeliveryCount = 1;
+
+  /** No update from here on was skipped because it was late. */
+  private long lateEndSequence;
 
   /** No update from here on has a low priority. */
   private long lowPriorityEndSequence;
@@ -135,6 +139,9 @@ final class RequestChannel {
    * a reachable primary, whose {@code window} is null, keeps its low priorities.
    */
   void checkOverload(@Nullable SendWindow window) {
+    if (window == null) {
+      roundTrip.discardSample();
+    }
     if (window != null || hasUnsentUpdates()) {
       overload.setWindow(window);
     }
@@ -277,6 +284,7 @@ final class RequestChannel {
       }
       timeoutStreak.recordTimeout(context.getNowNs());
       failOldest("the update waited for too long to get a result within update_timeout");
+      lateEndSequence = awaitedSequence;
     }
     return nextSequence;
   }
@@ -404,6 +412,7 @@ final class RequestChannel {
       failOldest("the member has closed");
     }
     backlogLimiter.recordBacklog(0, false);
+    lateEndSequence = 0;
     deliverReleasedUpdates(context.readClockNs());
     while (!isEmpty()) {
       PendingUpdate update = getUpdate(deliverSequence);
@@ -443,6 +452,9 @@ final class RequestChannel {
           break;
         }
         localReader.raiseMinimumReadTime(partitionId, update.epoch, update.releaseTimeNs);
+      } else if (deliverSequence < lateEndSequence && nowNs < update.deadlineNs) {
+        releaseDueNs = update.deadlineNs;
+        break;
       }
       if (deliverSequence < untimedSequence) {
         context.getUpdateLatencies().recordLatency(nowNs - update.deadlineNs + updateTimeoutNs);

@@ -2,7 +2,7 @@ package io.stategrid.internal.caller;
 
 /**
  * Measures how long one partition's requests take from their first transmission to their end, for
- * one request at a time. An outage prolongs a single sample, so the lesser of the last two counts.
+ * one request at a time. A pause prolongs a single sample, so the lesser of the last two counts.
  */
 final class RoundTripProbe {
   /** The measured request, or 0. */
@@ -22,6 +22,11 @@ final class RoundTripProbe {
       sequence = lastSequence;
       sendTimeNs = nowNs;
     }
+  }
+
+  /** Drops the current sample, which would measure an outage. */
+  void discardSample() {
+    sequence = 0;
   }
 
   /** Records that the requests before {@code awaitedSequence} have a result or have timed out. */

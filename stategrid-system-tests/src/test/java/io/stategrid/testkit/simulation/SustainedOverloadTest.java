@@ -173,6 +173,23 @@ class SustainedOverloadTest {
   }
 
   @Test
+  void skippedUpdateCompletesOnlyAtItsDeadline() {
+    SimulatedProcess caller = nonReplicas.getFirst();
+    delayMessages(caller, MessageType.RESULTS, Duration.ofMillis(250));
+    RepeatingCaller burstCaller = new RepeatingCaller(caller, new Counter(0, "x".repeat(4000)));
+    burstCaller.submitBurst(2000);
+
+    grid.cluster.runFor(UPDATE_TIMEOUT.minusMillis(200));
+    burstCaller.offerUpdates(0);
+    assertEquals(0, getCount(Outcome.NOT_APPLIED));
+
+    grid.cluster.runFor(Duration.ofMillis(300));
+    burstCaller.offerUpdates(0);
+    assertEquals(2000, getCount(Outcome.APPLIED) + getCount(Outcome.NOT_APPLIED));
+    assertTrue(getCount(Outcome.NOT_APPLIED) > 0, "the backlog has not reached update_timeout");
+  }
+
+  @Test
   void slowCallsKeepTheirThroughputWhileBacklogReachesTimeout() {
     List<UpdateSession> sessions = new ArrayList<>();
     Value<Delay> arguments = block.getArgumentSchema().newValue();

@@ -56,3 +56,19 @@ The first version of the rules passed every existing test and failed this check 
 It derives an order's id from its first client id, whereas the gateway keeps an index. The first version let an entry replace any provisional order. With the real gateway, the entry of an ended order
 was matched with a new order that had its ids, and replaced it: 3 of 544 comparisons with the venue's ledger differed. Now only a row that was open before the statement is provisional.
 The gateway's own rules are still covered only by its tests and by loads on real processes.
+
+Its venue also has one id for each amendment, a clock within seconds of the cluster's, and legs that a list never separates. Bugs 330, 392, 394, 397, 398 and 401 lay outside that model.
+
+## Cost
+
+An order's row grows by 34 bytes, and a trade's by three flags and an empty list. A statement takes two updates for each entry; its duration was not measured.
+
+`GatewayBenchmark` ran alternately on release 0.4 and on 296ba626, which has the round's other changes too, on four cores of a busy machine. These are thousands of live reports per second, in rounds 3 to 5 of each run:
+
+| Run | 0.4 | 296ba626 |
+| --- | --- | --- |
+| 1 | 37, 45, 34 | 36, 46, 35 |
+| 2 | 36, 54, 45 | 38, 41, 35 |
+| 3 | 36, 44, 38 | 33, 46, 49 |
+
+The difference is within the noise.

@@ -6,9 +6,7 @@
 
 **Cause.** Earlier releases stored the working orders of a book without a limit as closed, so a first limit looked for them. `forEachRow` visits the table's keys in the whole partition.
 
-**Fix.** Only a book with a trace of earlier activity scans: a trade, an order, or an exposure row of an earlier release.
+**Still open.** Skipping the scan for a book without a trade, an order or an exposure row removed the stall, and was reverted. Release 0.2 left no other row for a foreign order in a book that had
+neither a limit nor a position, so such a book granted its whole limit until its first statement. A safe fix needs to know that the whole partition has no such row, which no routing key does.
 
-**Cost.** Release 0.2 left no other row for a foreign order in a book that had neither a limit nor a position. If such a book gets its limit within 7 days of a direct upgrade, its gateway's first statement
-reserves that order, as it does one that was placed while the gateway was down. Keeping the scan for that case needs a fact about the whole partition, which no routing key has.
-
-**Test.** `LateLimitTest.newBookVisitsNoClosedOrder` and `statementReservesClosedOrderOfBookWithoutAnyOtherRow`.
+**Test.** `LateLimitTest.newBookVisitsNoClosedOrder` is expected to fail. `reservesWorkingOrderThatEarlierReleaseStoredAsClosed` fails with the reverted change.

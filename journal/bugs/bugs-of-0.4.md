@@ -63,7 +63,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 252 | [One host's slow disk keeps another's broken link in its primary roles](bug-252-slow-disk-hides-broken-link.md) |
 | 253 | [A former owner's kept replicas made the cluster reject inserts](bug-253-kept-replicas-reject-inserts.md) |
 | 254 | [A patch kept every deleted key on the heap](bug-254-patch-keeps-deletes.md) |
-| 255 | [`CREATE_BOOK` scanned every closed order of its partition](bug-255-new-book-scans-closed-orders.md) |
+| 255 | [`CREATE_BOOK` scanned every closed order of its partition](bug-255-new-book-scans-closed-orders.md) (open) |
 | 256 | [A process could not join a third time under `ulimit -v`](bug-256-rejoin-address-space.md) |
 | 257 | [A restore that outlasted `join_timeout` ended its owners](bug-257-restore-outlasts-join-timeout.md) |
 | 258 | [An upgrade with one absent owner opened no partition](bug-258-upgrade-with-absent-owner.md) |
@@ -135,6 +135,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 362 | [A backlog of futures refused every session of its process](bug-362-backlog-starves-session.md) |
 | 363 | [After an abandoned restore, a join never timed out](bug-363-expiry-marks-count-as-restore.md) |
 | 364 | [Slow calls still expired in flight](bug-364-slow-calls-fill-window.md) |
+| 365 | [An `Error` of a close hook ended the member without a handover](bug-365-close-hook-error.md) |
 | 371 | [one closing leg makes any order closing](bug-371-closing-leg-exempts-own-instrument.md) |
 | 372 | [the trade processor keeps no account of legs](bug-372-trade-processor-ignores-legs.md) |
 | 373 | [after the fix of 204, a spread's first undeclared leg halted its book](bug-373-first-undeclared-leg-halts.md) |

@@ -134,12 +134,8 @@ final class BookUpgrade {
             orderIds.remove(order.getStringKey());
           }
         });
-    // Earlier releases stored the working orders of a book without a limit as closed. A new book
-    // skips this, because it visits millions of other books' orders.
-    if (orderIds.isEmpty()
-        && (!limit.getBoolean(BookLimit.HAS_KNOWN_HISTORY)
-            || BookValuation.getRow(context).exists()
-            || BookRows.mayHaveTrades(context))) {
+    if (orderIds.isEmpty()) {
+      // Earlier releases stored the working orders of a book without a limit as closed.
       context.forEachRow(
           OrderState.CLOSED_TABLE,
           order -> {

@@ -98,11 +98,15 @@ class FullMemoryTest {
     FirmFixture.waitUntil(
         () -> checker.tryReserve(BOOK, createOrder("first")) == RiskStatus.APPLIED);
     while (addFiller() == Outcome.APPLIED) {}
-    checker.tryReserve(BOOK, createOrder("last"));
+    // The holder may already have failed a periodic report.
+    boolean isLastAccepted = checker.tryReserve(BOOK, createOrder("last")) == RiskStatus.APPLIED;
     checker.awaitRecords(BOOK);
     assertNotEquals(RiskStatus.APPLIED, checker.tryReserve(BOOK, createOrder("late")));
     checker.closeAllowance(BOOK);
     assertEquals(0, new AllowanceControls(grid).listAllowances(BOOK).size());
+    assertEquals(
+        isLastAccepted ? 2 : 1,
+        new RiskControls(grid).getUsage(RiskScope.ofBook(BOOK)).worstCases().longAmount());
   }
 
   private Outcome addFiller() {

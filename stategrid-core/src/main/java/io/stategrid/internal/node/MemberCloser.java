@@ -79,8 +79,8 @@ final class MemberCloser {
     for (Runnable hook; (hook = hooks.poll()) != null; ) {
       try {
         hook.run();
-      } catch (RuntimeException exception) {
-        LOGGER.log(Level.WARNING, "a close hook has failed", exception);
+      } catch (Throwable failure) {
+        LOGGER.log(Level.WARNING, "a close hook has failed", failure);
       }
     }
   }

@@ -6,5 +6,5 @@
 - **Cause:** Only the primary's window scale kept the requests in flight below a timeout's worth. Skipping late updates empties the primary's queue, so the scale rose, and a whole window followed.
 - **Fix:** A backlogged channel has at most three tenths of the timeout in flight, at its measured rate. The scale's old floor is back.
 - **Result:** 148 to 161 calls/s of a nominal 200, and 21 to 23 of 25 with no `UNKNOWN`. With the timeout of 500 ms, about 2% of the sent calls after the first 4 s still end `UNKNOWN`.
-- **What remains:** A first burst fills the window before any rate is known. A message that waits for a missing predecessor does not expire.
+- **What remains:** A first burst fills the window before any rate is known. `firstBurstOfSlowCallsHasNoUnknownOutcome` is its expected failure. A message that waits for a missing predecessor does not expire.
 - **Test:** `SustainedOverloadTest.slowCallsKeepTheirThroughputWhileBacklogReachesTimeout` fails without the limit. The script passes with both durations.

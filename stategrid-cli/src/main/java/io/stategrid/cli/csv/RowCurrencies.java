@@ -106,10 +106,10 @@ final class RowCurrencies {
       throw new IllegalArgumentException(
           (CurrencyCheck.isCurrency(currency)
                   ? "fx_rate=%s is beside prices in hundredths of %s, so it may be the value of a"
-                        + " hundredth; pass the value of 1 %2$s, as --fx-rate %2$s=RATE"
+                      + " hundredth; pass the value of 1 %2$s, as --fx-rate %2$s=RATE"
                   : "fx_rate=%s may be that of a whole currency of which %s is a fraction, because"
-                        + " it is no ISO 4217 code; pass the value of 1 %2$s, as --fx-rate"
-                        + " %2$s=RATE")
+                      + " it is no ISO 4217 code; pass the value of 1 %2$s, as --fx-rate"
+                      + " %2$s=RATE")
               .formatted(rate.decodeRate(), currency));
     }
   }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overload that lasts several times {@code update_timeout}, in simulated time. */
 class SustainedOverloadTest {
@@ -213,6 +214,19 @@ class SustainedOverloadTest {
 
     assertTrue(counts[Outcome.APPLIED.ordinal()] > 0.8 * 9 * 20, Arrays.toString(counts));
     assertEquals(0, counts[Outcome.UNKNOWN.ordinal()]);
+  }
+
+  @Test
+  @ExpectedToFail("A first burst fills the send window before any rate is known.")
+  void firstBurstOfSlowCallsHasNoUnknownOutcome() {
+    RepeatingCaller caller =
+        new RepeatingCaller(nonReplicas.getFirst(), new Counter(50_000_000, ""));
+    caller.submitBurst(2000);
+    grid.cluster.runFor(UPDATE_TIMEOUT.plusSeconds(1));
+
+    caller.offerUpdates(0);
+
+    assertEquals(0, getCount(Outcome.UNKNOWN));
   }
 
   @Test

@@ -1,0 +1,42 @@
+package io.stategrid.testkit.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.stategrid.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+@Timeout(60)
+class ImportedSubtotalTest {
+  @Test
+  @ExpectedToFail(
+      value = "Rest of bug 230: a subtotal without a label, of rows that are apart, counts as cash",
+      withExceptions = AssertionFailedError.class)
+  void subtotalOfRowsThatAreNotAdjacentIsNoPosition(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("positions.csv"),
+            """
+            book,instrument,quantity,mark_price,market value
+            1,SHARE A,100,10,1000
+            1,BOND B,70,1,70
+            1,SHARE C,200,10,2000
+            1,Equities,,,3000
+            """);
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    Main.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute("import", file.toString(), "--derive-prices", "--dry-run");
+    assertFalse(output.toString().contains("total exposure 6070"), output::toString);
+  }
+}

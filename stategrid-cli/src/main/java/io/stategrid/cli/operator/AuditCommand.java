@@ -88,8 +88,9 @@ public final class AuditCommand extends ClusterCommand {
       try (DecisionArchive openArchive = new DecisionArchive(directory, clusterId, registeredId)) {
         archive = openArchive;
         checkRegistration(
-            grid.compareAndSetClusterValue(
-                ARCHIVE_ID_NAME, isReplacement ? registeredId : 0, archive.getId()));
+            registeredId == archive.getId()
+                || grid.compareAndSetClusterValue(
+                    ARCHIVE_ID_NAME, isReplacement ? registeredId : 0, archive.getId()));
         return archiveRecords(output);
       }
     }

@@ -63,7 +63,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 252 | [One host's slow disk keeps another's broken link in its primary roles](bug-252-slow-disk-hides-broken-link.md) |
 | 253 | [A former owner's kept replicas made the cluster reject inserts](bug-253-kept-replicas-reject-inserts.md) |
 | 254 | [A patch kept every deleted key on the heap](bug-254-patch-keeps-deletes.md) |
-| 255 | [`CREATE_BOOK` scanned every closed order of its partition](bug-255-new-book-scans-closed-orders.md) (open) |
+| 255 | [`CREATE_BOOK` scanned every closed order of its partition](bug-255-new-book-scans-closed-orders.md) |
 | 256 | [A process could not join a third time under `ulimit -v`](bug-256-rejoin-address-space.md) |
 | 257 | [A restore that outlasted `join_timeout` ended its owners](bug-257-restore-outlasts-join-timeout.md) |
 | 258 | [An upgrade with one absent owner opened no partition](bug-258-upgrade-with-absent-owner.md) |
@@ -182,6 +182,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O49 | [A setter on a row of `forEachRow` wrote nothing](bug-o49-setter-of-listed-row.md) |
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
+|  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |
 |  | [A summary stayed reserved if its legs had preceded its order](bug-summary-after-its-legs-stays-reserved.md) |
+|  | [Second reading of the tests that changed for 0.5](second-reading-of-0.5-tests.md) |

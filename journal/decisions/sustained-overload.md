@@ -65,6 +65,22 @@ The commits alternated on one 32-vCPU machine; the new one was `565d2829`.
 In the undisturbed run, the worst second had 84% of the best one. Independent testing halted a book of the risk model beside 450,000 offered fills/s: that took at most 0.4 s from
 another process, and 0.9 to 2.4 s from one that was flooding it, whose halt keeps its place behind its own fills.
 
+## When all cores are short
+
+`medium.yaml` offers 400,000 updates/s. The new code was `d39f6eb9`. No run had a violation.
+
+| | Release 0.4 | With these rules |
+| --- | --- | --- |
+| On 16 of 32 vCPUs, two runs: thousand updates/s | 204, 206 | 193, 203 |
+| Their `UNKNOWN` | 99,469, 119,533 | 0, 0 |
+| Their median latency from the scheduled time, s | 3.7, 2.4 | 5.8, 5.3 |
+| On 32 vCPUs, alternating: thousand updates/s (CPU wait of the whole run, s) | 397 (95), 371 (537), 193 (462) | 395 (66), 113 (452), 76 (1,168) |
+| Their primary changes | 0, 0, 0 | 12, 28, 0 |
+| The same with `565d2829` | 399 (25), 398 (19), 399 (91) | 400 (53), 118 (443), 173 (651) |
+
+With evenly scarce cores the throughput is nearly equal. **When the hypervisor withholds cores, the new code did worse in all four such runs than the release in its two,** and it changed primaries in a
+run with little wait. Neither was traced. The suspect for the former is the runner's single loop: one partition's back pressure stops its updates to all others, as it would in an application written that way.
+
 ## On 60 machines
 
 The question, written before the run: does the hottest book of `full-maintenance` still stop on saturated hosts, where each of 240 callers has the smallest window, and do smaller

@@ -31,5 +31,5 @@ It gets `EXEC_ID#N`, where N counts that trade's amendments; a reply that has th
 | A `TestRequest` after the acknowledgement | Proves nothing if the venue produces the entries on another thread. |
 | **Wait 1 s, and suspend at a late entry** | No message tells "none" from "not yet", so some delay must decide. |
 
-The delay decides only when the book first resumes. A late entry is still booked: it suspends the session, lowers the next request's start, and raises the delay to `StatementTimeout`.
+The delay decides only when the book first resumes. A late entry is still booked: it suspends the session, and lowers the next request's start. The delay applies only to [a session without a known trade](../bugs/bug-216-early-acknowledgement.md#a-first-entry-that-is-later-than-1-s).
 The cursor stays where it was, so a restart loses nothing either.

@@ -31,10 +31,8 @@ final class FixSession extends IoFilterAdapter {
   private volatile long callbackStartNs;
   private volatile @Nullable SavedNumberStore store;
 
-  MessageStore wrapStore(
-      MessageStore file, IntSupplier firstUnsavedNumber, IntSupplier firstUncomparedNumber) {
-    SavedNumberStore newStore =
-        new SavedNumberStore(file, firstUnsavedNumber, firstUncomparedNumber);
+  MessageStore wrapStore(MessageStore file, IntSupplier firstUnsavedNumber) {
+    SavedNumberStore newStore = new SavedNumberStore(file, firstUnsavedNumber);
     store = newStore;
     return newStore;
   }

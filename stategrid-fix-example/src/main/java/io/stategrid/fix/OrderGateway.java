@@ -31,7 +31,6 @@ public final class OrderGateway implements AutoCloseable {
   private final RiskClient risk;
   private final SessionBooks books;
   private final ReportPipeline pipeline;
-  private final DropCopyChecker copies;
   private final OrderSender sender;
   private final SocketInitiator initiator;
 
@@ -59,8 +58,7 @@ public final class OrderGateway implements AutoCloseable {
     FixSession session = new FixSession();
     OrderIndex orders = new OrderIndex(sessionId.toString());
     books = new SessionBooks(risk, session, gatewaySettings.books());
-    copies = new DropCopyChecker(risk);
-    ReportHandler reports = new ReportHandler(risk, books, orders, copies, pipeline);
+    ReportHandler reports = new ReportHandler(risk, books, orders, pipeline);
     StatementApplier applier = new StatementApplier(risk, books, orders, pipeline);
     StatementRequester statements =
         new StatementRequester(risk, session, books, applier, gatewaySettings.statementTimeout());
@@ -73,9 +71,7 @@ public final class OrderGateway implements AutoCloseable {
             handler,
             id ->
                 session.wrapStore(
-                    new FileStoreFactory(settings).create(id),
-                    pipeline::getFirstUnsavedNumber,
-                    copies::getFirstUncomparedNumber),
+                    new FileStoreFactory(settings).create(id), pipeline::getFirstUnsavedNumber),
             settings,
             new FileLogFactory(settings),
             new MessageFactory());
@@ -99,7 +95,6 @@ public final class OrderGateway implements AutoCloseable {
         () -> {
           gapMonitor.pollGap();
           sender.clearEndedWaits();
-          copies.checkCopies();
         },
         POLL_INTERVAL);
     var _ = grid.getTermination().thenRunAsync(this::close, Thread.ofPlatform().daemon()::start);
@@ -162,13 +157,9 @@ public final class OrderGateway implements AutoCloseable {
     pollExecutor.close();
     books.suspendAllBooks("the gateway is closed");
     try {
-      copies.close();
       StatementApplier.forEachBook(books.getBooks(), risk.getAllowances()::closeAllowance);
     } catch (GridException exception) {
-      LOGGER.log(
-          Level.WARNING,
-          "the next start compares the drop copies and frees the allowances: "
-              + exception.getMessage());
+      LOGGER.log(Level.WARNING, "the next start frees the allowances: " + exception.getMessage());
     }
   }
 

@@ -22,23 +22,16 @@ final class ReportHandler {
   private final RiskClient risk;
   private final SessionBooks books;
   private final OrderIndex orders;
-  private final DropCopyChecker copies;
   private final ReportPipeline pipeline;
 
   /** The MsgSeqNum of the last report that may add to a worst case. */
   private volatile int lastRaisingNumber;
 
-  ReportHandler(
-      RiskClient risk,
-      SessionBooks books,
-      OrderIndex orders,
-      DropCopyChecker copies,
-      ReportPipeline pipeline) {
+  ReportHandler(RiskClient risk, SessionBooks books, OrderIndex orders, ReportPipeline pipeline) {
     this.pipeline = pipeline;
     this.risk = risk;
     this.books = books;
     this.orders = orders;
-    this.copies = copies;
   }
 
   int getLastRaisingNumber() {
@@ -178,13 +171,22 @@ final class ReportHandler {
     }
     if (report.isDropCopy()) {
       if (report.isExecution()) {
-        copies.addCopy(book, report, messageNumber);
+        submitCopy(book, report, messageNumber);
       }
     } else if (!report.isLeg() || report.isExecution()) {
       applyReport(report, orders.createOrder(report, book, Set.of()), messageNumber);
     } else if (report.getLeavesQuantity() > 0) {
       throw new IllegalArgumentException("a working leg has no open parent");
     }
+  }
+
+  /** The book keeps a copy until a source has booked its execution. */
+  private void submitCopy(long book, VenueReport copy, int messageNumber) {
+    pipeline.submitReport(
+        messageNumber,
+        book,
+        copy.createExecution("").toBuilder(),
+        exception -> books.suspendBooks(Set.of(book), exception.getMessage() + " in copy=" + copy));
   }
 
   /** The contract lets {@code order} reuse the ClOrdID of an order that has ended. */

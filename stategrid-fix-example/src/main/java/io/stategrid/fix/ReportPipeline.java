@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class ReportPipeline implements AutoCloseable {
   interface Listener {
     /** Runs on the submitting thread, before either other method. */
-    void onSubmitting();
+    default void onSubmitting() {}
 
     /** Runs on the pipeline's thread, before the report counts as saved. */
-    void onSaved(ReportOutcome outcome);
+    default void onSaved(ReportOutcome outcome) {}
 
     void onInvalid(RuntimeException exception);
   }

@@ -15,14 +15,10 @@ import quickfix.MessageStore;
 final class SavedNumberStore implements MessageStore, Closeable {
   private final MessageStore file;
   private final IntSupplier firstUnsavedNumber;
-  private final IntSupplier firstUncomparedNumber;
   private volatile int nextTargetNumber;
   private boolean isClosed;
 
-  /** {@code firstUncomparedNumber} supplies the MsgSeqNum of the oldest pending drop copy. */
-  SavedNumberStore(
-      MessageStore file, IntSupplier firstUnsavedNumber, IntSupplier firstUncomparedNumber) {
-    this.firstUncomparedNumber = firstUncomparedNumber;
+  SavedNumberStore(MessageStore file, IntSupplier firstUnsavedNumber) {
     this.file = file;
     this.firstUnsavedNumber = firstUnsavedNumber;
     try {
@@ -41,7 +37,7 @@ final class SavedNumberStore implements MessageStore, Closeable {
 
   /** Stores the saved number. One write, and one sync, covers any number of messages. */
   synchronized void writeSavedNumber() throws IOException {
-    int savedNumber = Math.min(getSavedNumber(), firstUncomparedNumber.getAsInt());
+    int savedNumber = getSavedNumber();
     if (!isClosed && savedNumber != file.getNextTargetMsgSeqNum()) {
       file.setNextTargetMsgSeqNum(savedNumber);
     }

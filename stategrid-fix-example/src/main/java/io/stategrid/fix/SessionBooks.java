@@ -51,6 +51,7 @@ final class SessionBooks {
   private final Set<Long> books;
   private final Map<Long, BookState> states = new HashMap<>();
   private long sessionGeneration;
+  private volatile long lastTradeTimeMs;
 
   /** Each book starts suspended. */
   SessionBooks(RiskClient risk, FixSession session, Set<Long> books) {
@@ -71,6 +72,11 @@ final class SessionBooks {
   /** Returns whether the book is resumed, and still in {@code generation}. */
   synchronized boolean isResumed(long book, long generation) {
     return getGeneration(book) == generation && !getState(book).isSuspended();
+  }
+
+  /** Returns the TransactTime of the session's newest trade at the last renewal, or 0. */
+  long getLastTradeTimeMs() {
+    return lastTradeTimeMs;
   }
 
   /** Counts the calls of {@link #suspendAllBooks}. */
@@ -135,9 +141,15 @@ final class SessionBooks {
       suspendBooks(agedBooks, "the last statement is older than " + MAX_STATEMENT_AGE);
     }
     Map<Long, Long> resumedBooks = findBooks(state -> !state.isSuspended());
-    risk.getReconciler()
-        .renewLeases(books)
-        .forEach((book, source) -> adoptState(book, source, resumedBooks.containsKey(book)));
+    Map<Long, SourceState> sources = risk.getReconciler().renewLeases(books);
+    sources.forEach((book, source) -> {
+      if (!source.detail().isEmpty()) {
+        LOGGER.log(Level.WARNING, "book=" + book + ": " + source.detail());
+      }
+      adoptState(book, source, resumedBooks.containsKey(book));
+    });
+    lastTradeTimeMs =
+        sources.values().stream().mapToLong(SourceState::lastTradeTimeMs).max().orElse(0);
     findBooks(state -> state.retryDelayNs != 0)
         .keySet()
         .forEach(book -> adoptHalt(book, risk.checkBook(book) == RiskStatus.HALTED));
@@ -197,7 +209,7 @@ final class SessionBooks {
   private synchronized void adoptState(long book, SourceState source, boolean wasResumed) {
     BookState state = getState(book);
     if (source.needsStatement() && wasResumed && !state.isSuspended()) {
-      LOGGER.log(Level.WARNING, "the grid has suspended book=" + book + ": " + source.detail());
+      LOGGER.log(Level.WARNING, "the grid has suspended book=" + book);
       state.writtenGeneration = ++state.generation;
     }
     state.isResumedInGrid = !source.needsStatement();

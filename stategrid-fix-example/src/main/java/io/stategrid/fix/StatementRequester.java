@@ -4,6 +4,7 @@ import io.stategrid.fix.StatementReply.Kind;
 import io.stategrid.risk.SourceState;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,10 @@ final class StatementRequester {
   /** How far a later execution's TransactTime may precede the venue's SendingTime. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(60);
 
-  /** How long no entry must follow an acknowledgement that neither announces nor rules out any. */
+  /**
+   * How long no entry must follow an acknowledgement that neither announces nor rules out any, if
+   * the session knows no trade that the reply must list.
+   */
   private static final Duration EMPTY_REPLY_DELAY = Duration.ofSeconds(1);
 
   private static final int MAX_RECENT_REPLY_COUNT = 16;
@@ -51,8 +55,14 @@ final class StatementRequester {
   private @Nullable List<VenueReport> listedOrders;
   private long cursorMs;
 
-  /** The time from which the running statement needs the executions. */
+  /** The wall time before the mass status request was sent. */
+  private long requestTimeMs;
+
+  /** The time from which the running statement requests the executions. */
   private long fromMs;
+
+  /** Whether a known trade follows {@link #fromMs}, so that an empty reply is incomplete. */
+  private boolean isEntryExpected;
 
   /** Whether the running request starts before {@link #fromMs}, to list amended trades. */
   private boolean isRequestWidened;
@@ -67,8 +77,6 @@ final class StatementRequester {
 
   /** The earliest TransactTime of the late entries for which books are still suspended. */
   private final AtomicLong lateEntryTimeMs = new AtomicLong(Long.MAX_VALUE);
-
-  private volatile Duration emptyReplyDelay = EMPTY_REPLY_DELAY;
 
   StatementRequester(
       RiskClient risk,
@@ -104,7 +112,6 @@ final class StatementRequester {
 
   /** No statement begins before this message counts as processed. */
   private void handleLateEntry(FixFields message) {
-    emptyReplyDelay = timeout;
     books.suspendAllBooks("an entry has followed the end of its reply: " + message);
     if (message.hasTag(TradeRequestID.FIELD)) {
       try {
@@ -143,6 +150,7 @@ final class StatementRequester {
       StatementApplier.forEachBook(generations.keySet(), risk.getAllowances()::prepareStatement);
       applier.setStatementRunning(true);
       begunStates = risk.getReconciler().beginStatements(generations.keySet());
+      requestTimeMs = System.currentTimeMillis();
       sendRequest(FixMessages.createMassStatusRequest(expectReply(Kind.ORDERS)));
     }
   }
@@ -171,15 +179,17 @@ final class StatementRequester {
       endStatement();
       return;
     }
-    List<VenueReport> entries = reply.closeIfComplete(emptyReplyDelay, session);
+    List<VenueReport> entries =
+        reply.closeIfComplete(isEntryExpected ? timeout : EMPTY_REPLY_DELAY, session);
     if (entries == null) {
       return;
     }
     if (listedOrders == null) {
       listedOrders = entries;
       cursorMs = reply.getSendingTimeMs() - CLOCK_TOLERANCE.toMillis();
-      fromMs = findStartTimesMs().values().stream().min(Long::compare).orElseThrow();
-      sendRequest(FixMessages.createTradeRequest(expectReply(Kind.EXECUTIONS), fromMs));
+      risk.getReconciler()
+          .recordVenueTime(generations.keySet(), requestTimeMs, reply.getSendingTimeMs());
+      requestExecutions();
       return;
     }
     TradeCaptureEntries executions = new TradeCaptureEntries(entries);
@@ -202,6 +212,21 @@ final class StatementRequester {
         listedOrders,
         executions.getEntries());
     endStatement();
+  }
+
+  /** The request includes the newest booked trade, so its reply has an entry that ends it. */
+  private void requestExecutions() {
+    long tradeTimeMs = books.getLastTradeTimeMs();
+    for (SourceState state : begunStates.values()) {
+      tradeTimeMs = Math.max(tradeTimeMs, state.lastTradeTimeMs());
+    }
+    fromMs = Collections.min(findStartTimesMs().values());
+    if (tradeTimeMs != 0) {
+      // The venue's statement may have whole seconds.
+      fromMs = Math.min(fromMs, tradeTimeMs / 1000 * 1000);
+    }
+    isEntryExpected = tradeTimeMs != 0 || lateEntryTimeMs.get() != Long.MAX_VALUE;
+    sendRequest(FixMessages.createTradeRequest(expectReply(Kind.EXECUTIONS), fromMs));
   }
 
   /** Returns, for each book, the TransactTime from which it needs the executions. */

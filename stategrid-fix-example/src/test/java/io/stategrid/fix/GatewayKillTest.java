@@ -27,7 +27,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ends a gateway's JVM with SIGKILL, and starts it again on the same files. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -181,7 +180,6 @@ class GatewayKillTest extends VenueModelFixture {
   }
 
   @Test
-  @ExpectedToFail("Only the venue's resend brings back a pending drop copy.")
   void haltsForUnlistedDropCopyThatPrecedesKillAndSequenceReset() throws Exception {
     String killEvent = REPORT_PROCESSOR + " UNKNOWN_TRADE";
     startProcess(killEvent);
@@ -192,9 +190,8 @@ class GatewayKillTest extends VenueModelFixture {
     killGatewayAt(killEvent);
     session.resetOwnSequence(1);
 
-    startProcess("none");
-    Thread.sleep(5000); // The grace period of 2 s, a statement and two polls
-    assertTrue(getLimit().halted());
+    launchProcess("none");
+    waitUntil(() -> getLimit().halted());
   }
 
   @Test

@@ -135,14 +135,20 @@ class GatewayPipelineTest extends VenueModelFixture {
   }
 
   @Test
-  void storesNoSequenceNumberOfUncomparedDropCopy() throws Exception {
-    startGateway();
+  void storesNoSequenceNumberOfUnsavedDropCopy() throws Exception {
+    startGateway(createHoldingMember());
     ModelOrder order = placeOrder("a", 100);
+    heldProcessor = REPORT_PROCESSOR;
+    model.sendReport(order, "D", "");
     int copyNumber = session.getNextNumber();
-    long startNs = System.nanoTime();
     session.sendMessage("8", model.createReport(order, "F", "32=40|31=1|797=Y"));
+    waitUntil(() -> heldUpdates.size() == 2);
+    heldUpdates.remove().run();
+    waitUntil(() -> readStoredNumber() >= copyNumber);
+    assertEquals(copyNumber, readStoredNumber());
+
+    releaseUpdates();
     waitUntil(() -> readStoredNumber() > copyNumber);
-    assertTrue(System.nanoTime() - startNs >= TimeUnit.SECONDS.toNanos(2), "the grace period");
   }
 
   @Test

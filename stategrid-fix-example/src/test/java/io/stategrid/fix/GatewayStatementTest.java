@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
+import io.stategrid.risk.PositionBatch;
+import io.stategrid.risk.RiskModel;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -114,6 +119,23 @@ class GatewayStatementTest extends VenueModelFixture {
         };
     skipNumber();
     assertTrading(30, 323);
+  }
+
+  @Test
+  void booksOtherTradersFillAfterImportIfVenueClockIsBehind() throws Exception {
+    session.sendingDelay = Duration.ofSeconds(50);
+    startGateway();
+    PositionBatch batch = new PositionBatch(0);
+    batch.addPosition(8, 100, PRICE);
+    grid.update(RiskModel.LOAD_POSITIONS, book, batch.takeArguments()).getValueOrThrow();
+    Thread.sleep(5000); // Exceeds the error of the measured lag.
+
+    ModelOrder order = model.createOrder("m", book, 40);
+    order.instrument = 8;
+    LocalDateTime venueTime = LocalDateTime.now(ZoneOffset.UTC).minus(session.sendingDelay);
+    model.fillOrder(order, 40, "60=" + SocketVenue.TIME_FORMAT.format(venueTime));
+    awaitReconciliation();
+    assertEquals(140, getQuantity(8));
   }
 
   @Test

@@ -193,11 +193,56 @@ class GatewayTradeCaptureTest extends VenueModelFixture {
     assertTrue(countMessages("AD") > 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"750=0|748=0", "750=1"})
+  void restartedGatewayAwaitsLateFirstEntryIfItsSessionHasTraded(String fields) throws Exception {
+    addTradeReport(Duration.ofHours(2), "571=R1");
+    startGateway();
+    gateway.close();
+    addTradeReport(Duration.ZERO, "571=R2|17=E2");
+    CompletableFuture<Map<Integer, String>> request = new CompletableFuture<>();
+    tradeRequestHandler = request::complete;
+    gateway = createGateway(grid, session, "StatementTimeout=600");
+    sendAcknowledgement(request.get(), fields);
+    for (int attempt = 0; attempt < 30; attempt++) {
+      Thread.sleep(100);
+      assertTrue(isRefusingOrders());
+    }
+    sendTradeReports(request.get());
+    assertTrading(200, 0);
+  }
+
+  @Test
+  void replyWithoutNewTradeEndsByItsEntryIfSessionHasTraded() throws Exception {
+    addTradeReport(Duration.ofHours(2), "571=R1");
+    String tradeTime = SocketVenue.parseFields(tradeReports.getFirst()).get(60);
+    startGateway("StatementTimeout=600");
+    tradeRequestHandler =
+        request -> {
+          sendAcknowledgement(request, "750=0|748=0");
+          // An empty reply ends with that acknowledgement.
+          if (request.get(60).compareTo(tradeTime) <= 0) {
+            sendTradeReports(request);
+          }
+        };
+    skipNumber();
+    assertTrading(100, 0);
+  }
+
+  @Test
+  void resumesAfterTimeoutIfVenueHasDiscardedItsEarlierTrades() throws Exception {
+    addTradeReport(Duration.ofHours(2), "571=R1");
+    startGateway("StatementTimeout=2");
+    tradeRequestHandler = request -> sendAcknowledgement(request, "750=0|748=0");
+    skipNumber();
+    assertTrading(100, 0);
+  }
+
   @Test
   @ExpectedToFail(
       value = "No message tells an empty reply from one whose first entry is late.",
       withExceptions = AssertionFailedError.class)
-  void grantsNothingBeforeLateFirstEntry() throws Exception {
+  void grantsNothingBeforeLateFirstEntryOfSessionThatHasNotTraded() throws Exception {
     addTradeReport(Duration.ofHours(2), "571=R1");
     CompletableFuture<Map<Integer, String>> request = new CompletableFuture<>();
     tradeRequestHandler = request::complete;

@@ -37,7 +37,8 @@ import io.stategrid.Table;
  * @param followsLoss whether no statement has begun since an accepted loss
  * @param memberId the member that has last renewed the lease, or 0
  * @param clockLagMs the least by which the venue's clock was behind at its last acknowledgement of
- *     a granted order
+ *     a granted order, or at a later {@link Reconciler#recordVenueTime}
+ * @param lastTradeTimeMs the venue's time of its newest trade, or 0
  */
 record BookSource(
     boolean suspended,
@@ -66,7 +67,8 @@ record BookSource(
     boolean hasActiveWriter,
     boolean followsLoss,
     long memberId,
-    long clockLagMs) {
+    long clockLagMs,
+    long lastTradeTimeMs) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -100,4 +102,5 @@ record BookSource(
   static final BooleanField<BookSource> FOLLOWS_LOSS = SCHEMA.getBooleanField("followsLoss");
   static final LongField<BookSource> MEMBER_ID = SCHEMA.getLongField("memberId");
   static final LongField<BookSource> CLOCK_LAG_MS = SCHEMA.getLongField("clockLagMs");
+  static final LongField<BookSource> LAST_TRADE_TIME_MS = SCHEMA.getLongField("lastTradeTimeMs");
 }

@@ -53,9 +53,7 @@ public record OrderReport(
 
   /** Starts a report whose prices and quantities are as its {@link Instrument} encodes them. */
   public static Builder builderForEncodedNumbers(ReportType type, long instrument, boolean buy) {
-    Builder builder = new Builder().setLong("instrument", instrument).setBoolean("buy", buy);
-    builder.value.setEnum(SCHEMA.getEnumField("type", ReportType.class), type);
-    return builder;
+    return new Builder().setType(type).setLong("instrument", instrument).setBoolean("buy", buy);
   }
 
   /** Returns the {@link OrderState#venueOrderId} for a venue's own id of an order. */
@@ -195,7 +193,11 @@ public record OrderReport(
       return setLong("number", number).setBoolean("awaitsPrevious", awaitsPrevious);
     }
 
-    /** Marks a drop copy, which is compared with the book's executions and changes nothing. */
+    /**
+     * Marks a drop copy, which is compared with the book's executions and never booked. If it has a
+     * {@linkplain #setNumber number} and no source books it within 2 s, all sources are suspended,
+     * and the book halts unless their statements list it.
+     */
     public Builder setCopy(boolean isCopy) {
       return setBoolean("copy", isCopy);
     }
@@ -217,6 +219,11 @@ public record OrderReport(
         throw new IllegalArgumentException(report + " must have an orderId");
       }
       return report;
+    }
+
+    Builder setType(ReportType type) {
+      value.setEnum(SCHEMA.getEnumField("type", ReportType.class), type);
+      return this;
     }
 
     private Builder setQuantity(String name, long quantity) {

@@ -110,6 +110,22 @@ public final class Reconciler {
     return applySteps(books, Kind.RENEW);
   }
 
+  /**
+   * Tells the books if the venue's clock is behind, so that a fill after an import is not taken for
+   * one before its cutoff.
+   *
+   * @param requestTimeMs the wall time before a request was sent
+   * @param venueTimeMs the venue's time in its reply
+   */
+  public void recordVenueTime(Collection<Long> books, long requestTimeMs, long venueTimeMs) {
+    long lagMs = TradeTimes.computeClockLagMs(requestTimeMs, venueTimeMs);
+    if (lagMs > 0) {
+      SourceStep step = new SourceStep(Kind.RECORD_CLOCK_LAG, source, writerId, 0, lagMs, "");
+      applyAll(
+          List.copyOf(books), book -> grid.updateAsync(model.getSourceProcessor(), book, step));
+    }
+  }
+
   /** Suspends the source for a new statement. Ask the venue only after this has returned. */
   public SourceState beginStatement(long book) {
     return applyStep(book, createStep(Kind.BEGIN));

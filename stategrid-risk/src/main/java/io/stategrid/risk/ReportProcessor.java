@@ -17,7 +17,7 @@ final class ReportProcessor {
       ProcessorContext context, Value<OrderReport> arguments, Value<ReportOutcome> result) {
     OrderReport report = arguments.get();
     if (report.copy()) {
-      result.set(new ReportOutcome(executions.compareCopy(context, report), false, false));
+      result.set(new ReportOutcome(applyCopy(context, report), false, false));
       return;
     }
     checkReport(context, report);
@@ -35,10 +35,21 @@ final class ReportProcessor {
         report.isExecution()
             ? executions.bookExecution(context, source, report, sequence)
             : new Booking(RiskStatus.APPLIED, 0);
+    if (report.isExecution() && booking.status() == RiskStatus.APPLIED) {
+      PendingCopies.removeCopy(context, report);
+    }
     RiskStatus status =
         report.statementId() == 0
             ? applyLiveReport(context, source, report, booking)
             : applyEntry(context, source, report, booking);
+    if (report.leg()
+        && report.isAmendment()
+        && booking.status() == RiskStatus.APPLIED
+        && booking.quantity() != 0
+        && SpreadLegs.isRecent(context, report)) {
+      // A statement may fall between the amendments too.
+      SpreadLegs.countLeg(context, "amendments#", report.toBuilder().setLeg(0).build(), 0);
+    }
     if (hasUnknownValue(context, report)) {
       BookRows.haltBook(context);
     }
@@ -60,6 +71,20 @@ final class ReportProcessor {
                 context, BookSources.getSource(context, entry.source()), entry)
             : new EntryCheck(RiskStatus.APPLIED, false, 0));
     context.reject();
+  }
+
+  private RiskStatus applyCopy(ProcessorContext context, OrderReport copy) {
+    if (copy.number() == 0) {
+      return executions.compareCopy(context, copy);
+    }
+    RiskStatus status = advanceNumber(BookSources.getSource(context, copy.source()), copy);
+    if (status == RiskStatus.APPLIED) {
+      status = executions.compareCopy(context, copy);
+    }
+    if (status == RiskStatus.UNKNOWN_TRADE) {
+      PendingCopies.addCopy(context, copy);
+    }
+    return status;
   }
 
   private static void checkReport(ProcessorContext context, OrderReport report) {
@@ -164,14 +189,8 @@ final class ReportProcessor {
       BookSources.suspendSource(context, source, 0);
     }
     if (isLegOfUnknownOrder(context, entry)) {
-      // A row without a quantity counts the legs, since the statement may fall between them.
-      String orderId =
-          OrderIds.selectId(entry.source(), null, "legs#" + entry.venueOrderId(), _ -> false);
-      Row<OrderState> order = OrderRows.getState(context, orderId);
-      OrderRows.initializeState(context, order, entry.instrument(), entry.buy(), 0);
-      SpreadLegs.addReport(
-          context, order, entry.toBuilder().setOrder(orderId).build(), booking.quantity());
-      OrderRows.saveState(context, orderId, order);
+      // The statement may fall between the legs.
+      SpreadLegs.countLeg(context, "legs#", entry, booking.quantity());
     } else if (!entry.orderId().isEmpty()) {
       Row<OrderState> order = OrderRows.getState(context, entry.orderId());
       if (entry.isExecution()) {

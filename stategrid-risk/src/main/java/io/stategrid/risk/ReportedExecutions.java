@@ -216,6 +216,9 @@ final class ReportedExecutions {
       if (isLive && report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)) {
         StatementCoverage.addLiveTrade(source, trade, report.timeMs());
       }
+      if (report.timeMs() > source.getLong(BookSource.LAST_TRADE_TIME_MS)) {
+        source.setLong(BookSource.LAST_TRADE_TIME_MS, report.timeMs());
+      }
       if (source.getLong(BookSource.CURSOR_MS) == 0) {
         BookSources.lowerTimeMs(source, BookSource.FORMER_CURSOR_MS, latestMs);
       }

@@ -259,9 +259,9 @@ public final class RiskModel {
     PositionProcessors positions = new PositionProcessors(executionRetention);
     TradeProcessors trades = new TradeProcessors(executionRetention);
     StoredExecutions stored = new StoredExecutions(trades.getTradeTable(), executionRetention);
-    ReportProcessor reports =
-        new ReportProcessor(
-            new ReportedExecutions(trades.getTradeTable(), executionRetention, stored));
+    ReportedExecutions executions =
+        new ReportedExecutions(trades.getTradeTable(), executionRetention, stored);
+    ReportProcessor reports = new ReportProcessor(executions);
     fillProcessor =
         Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill)
             .withReusedHandles();
@@ -288,7 +288,7 @@ public final class RiskModel {
             1,
             SourceStep.class,
             SourceState.class,
-            new SourceProcessor(executionRetention)::applyStep);
+            new SourceProcessor(executionRetention, new PendingCopies(executions))::applyStep);
     tables =
         List.of(
             Position.TABLE,
@@ -319,6 +319,8 @@ public final class RiskModel {
             LegReservations.TABLE,
             LegHalt.TABLE,
             BookSource.TABLE,
+            PendingCopies.TABLE,
+            PendingCopies.HEAD_TABLE,
             ImportCutoff.TABLE,
             LogCoverage.TABLE,
             LossConfirmation.TABLE,

@@ -17,8 +17,10 @@ final class SourceProcessor {
   private static final String STALE_DETAIL = "the source has changed during the statement";
 
   private final long executionRetentionMs;
+  private final PendingCopies copies;
 
-  SourceProcessor(Duration executionRetention) {
+  SourceProcessor(Duration executionRetention, PendingCopies copies) {
+    this.copies = copies;
     executionRetentionMs = executionRetention.toMillis();
   }
 
@@ -41,7 +43,11 @@ final class SourceProcessor {
             BookSources.resumeSource(context, source, true);
           }
         }
+        String cause = copies.haltForUnlistedCopies(context);
+        cause = cause.isEmpty() ? copies.suspendForOverdueCopies(context) : cause;
+        return createState(context, source, RiskStatus.APPLIED, false, cause);
       }
+      case RECORD_CLOCK_LAG -> source.setLong(BookSource.CLOCK_LAG_MS, step.timeMs());
       case SUSPEND -> {
         source.setBoolean(HAS_ACTIVE_WRITER, false);
         source.setLong(WRITER_ID, step.writerId());
@@ -158,6 +164,10 @@ final class SourceProcessor {
     if (!difference.isEmpty()) {
       return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
+    String suspensionCause = copies.suspendForOverdueCopies(context);
+    if (!suspensionCause.isEmpty()) {
+      return createState(context, source, RiskStatus.STALE_STATEMENT, false, suspensionCause);
+    }
     advanceCursor(source, step.timeMs());
     if (step.writerId() != 0) {
       source.setBoolean(HAS_ACTIVE_WRITER, true);
@@ -165,7 +175,13 @@ final class SourceProcessor {
     // A writer that has not closed may be cut off from the grid while its venue trades.
     BookSources.resumeSource(context, source, source.getBoolean(HAS_ACTIVE_WRITER));
     // The orders of a gateway that has not started yet keep the book unreconciled.
-    return createState(context, source, status, false, BookUpgrade.finishRebuild(context, true));
+    String detail = BookUpgrade.finishRebuild(context, true);
+    String haltCause = copies.haltForUnlistedCopies(context);
+    if (!haltCause.isEmpty()) {
+      return createState(context, source, RiskStatus.HALTED, false, haltCause);
+    }
+    detail = detail.isEmpty() ? StatementOrders.describeKeptOrder(context, source) : detail;
+    return createState(context, source, status, false, detail);
   }
 
   /** The next statement must list each live trade that this one did not have to. */
@@ -232,6 +248,7 @@ final class SourceProcessor {
     }
     // A correction before the cutoff changes no position, but decides what a later bust reverses.
     boolean mayHaveStoredTrades = context.getWallTimeMs() - cursorMs < executionRetentionMs;
+    long tradeTimeMs = source.getLong(BookSource.LAST_TRADE_TIME_MS);
     return new SourceState(
         status,
         source.getBoolean(SUSPENDED),
@@ -239,6 +256,7 @@ final class SourceProcessor {
         mayHaveStoredTrades ? cursorMs : Math.max(cursorMs, cutoffMs),
         cutoffMs,
         hasRemainingWork,
-        detail);
+        detail,
+        context.getWallTimeMs() - tradeTimeMs < executionRetentionMs ? tradeTimeMs : 0);
   }
 }

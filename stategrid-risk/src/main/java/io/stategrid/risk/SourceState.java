@@ -9,7 +9,9 @@ package io.stategrid.risk;
  * @param fromMs the time from which a statement must list the executions; 0 for all
  * @param cutoffMs the cutoff of the book's position file, or 0
  * @param hasRemainingWork whether {@code detail} lists orders to settle before a completion
- * @param detail those orders, or the cause of {@code status}
+ * @param detail those orders, the cause of {@code status}, or what a renewal has done about a drop
+ *     copy
+ * @param lastTradeTimeMs the venue's time of the source's newest trade within the retention, or 0
  */
 public record SourceState(
     RiskStatus status,
@@ -18,6 +20,7 @@ public record SourceState(
     long fromMs,
     long cutoffMs,
     boolean hasRemainingWork,
-    String detail) {
+    String detail,
+    long lastTradeTimeMs) {
   static final String ID_SEPARATOR = "\0";
 }

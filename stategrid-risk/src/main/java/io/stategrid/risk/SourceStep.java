@@ -7,7 +7,8 @@ package io.stategrid.risk;
  *     Reconciler#confirmLoss}
  * @param writerId 0 for a statement from a file
  * @param timeMs the file's time for {@code BEGIN}, {@link Statement#cursorMs} for {@code COMPLETE},
- *     and the start of the compared time range for {@code CHECK_COVERAGE}
+ *     the start of the compared time range for {@code CHECK_COVERAGE}, and the lag for {@code
+ *     RECORD_CLOCK_LAG}
  * @param orderId the order of {@code SETTLE_ORDER}; the last id so far for {@code
  *     LIST_ENDED_ORDERS}
  * @param listedCount for {@code CHECK_COVERAGE}, how many required executions the statement lists
@@ -33,7 +34,8 @@ record SourceStep(
     CONFIRM_LOSS,
     CHECK_COVERAGE,
     INVALIDATE,
-    LIST_ENDED_ORDERS
+    LIST_ENDED_ORDERS,
+    RECORD_CLOCK_LAG
   }
 
   SourceStep(

@@ -101,6 +101,35 @@ final class SpreadLegs {
     order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
   }
 
+  /**
+   * Counts a leg in an order without a quantity, which keeps the book unreconciled until the other
+   * legs follow, or for {@link #LEG_TIMEOUT_MS} and a statement.
+   *
+   * @param prefix distinguishes the counters of one venue's order
+   */
+  static void countLeg(ProcessorContext context, String prefix, OrderReport leg, long quantity) {
+    String orderId = OrderIds.selectId(leg.source(), null, prefix + leg.venueOrderId(), _ -> false);
+    Row<OrderState> order = OrderRows.getState(context, orderId);
+    OrderRows.initializeState(context, order, leg.instrument(), leg.buy(), 0);
+    if (leg.isAmendment()) {
+      int legCount = leg.orderId().isEmpty() ? 0 : getLegCount(context, leg.orderId());
+      Row<Spread> row = context.getRow(TABLE, orderId);
+      row.setInt(LEG_COUNT, Math.max(row.getInt(LEG_COUNT), legCount));
+    }
+    addReport(
+        context,
+        order,
+        leg.toBuilder().setType(ReportType.TRADE).setOrder(orderId).build(),
+        quantity);
+    OrderRows.saveState(context, orderId, order);
+  }
+
+  private static int getLegCount(ProcessorContext context, String orderId) {
+    return Math.max(
+        context.getRow(TABLE, orderId).getInt(LEG_COUNT),
+        OrderLeg.parseLegs(OrderRows.getState(context, orderId).getString(OrderState.LEGS)).size());
+  }
+
   /** Returns whether an order of {@code source} has lacked a leg for {@link #LEG_TIMEOUT_MS}. */
   static boolean hasTimedOut(ProcessorContext context, String source) {
     boolean[] hasTimedOut = {false};

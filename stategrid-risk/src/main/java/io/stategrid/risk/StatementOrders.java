@@ -217,6 +217,25 @@ final class StatementOrders {
     return differences.isEmpty() ? "" : differences.first();
   }
 
+  /** Describes an order that stays reserved although the statement omits it, or returns "". */
+  static String describeKeptOrder(ProcessorContext context, Row<BookSource> source) {
+    SortedSet<String> orderIds = new TreeSet<>();
+    if (source.getBoolean(BookSource.UPGRADED)) {
+      context.forEachRow(
+          OrderState.OPEN_TABLE,
+          order -> {
+            if (mayBelongToOtherSession(source, order)
+                && BookSources.isOwner(context, source.getStringKey(), order.getStringKey())) {
+              orderIds.add(order.getStringKey());
+            }
+          });
+    }
+    return orderIds.isEmpty()
+        ? ""
+        : "orderCount=%d of release 0.1, such as orderId=%s, may belong to a session with a longer name; start that session, or run close-order"
+            .formatted(orderIds.size(), orderIds.first());
+  }
+
   /**
    * Leaves the book to a statement or a file that is produced later, unless this one is complete.
    */
@@ -283,7 +302,23 @@ final class StatementOrders {
   }
 
   private static boolean isCurrent(Row<BookSource> source, Row<OrderState> order) {
-    return isCurrent(source, order, source.getLong(BookSource.STATEMENT_ID));
+    return isCurrent(source, order, source.getLong(BookSource.STATEMENT_ID))
+        || mayBelongToOtherSession(source, order);
+  }
+
+  /**
+   * Release 0.1 stored the order {@code a} of the session {@code S/DESK} under the same key as the
+   * order {@code DESK/a} of {@code S}, and without a state. No statement of {@code S} shows its
+   * end.
+   */
+  private static boolean mayBelongToOtherSession(Row<BookSource> source, Row<OrderState> order) {
+    return source.getBoolean(BookSource.UPGRADED)
+        && order.getLong(OrderState.STATEMENT_ID) == 0
+        && order.getLong(OrderState.UPDATE_TIME_MS) == 0
+        && !order.getBoolean(COUNTED)
+        && !order.getBoolean(OrderState.ACKNOWLEDGED)
+        && StringKeys.isGatewayId(order.getStringKey())
+        && order.getStringKey().indexOf('/', source.getStringKey().length() + 1) >= 0;
   }
 
   /** Returns whether the stored order is at least as new as the statement, or will follow it. */

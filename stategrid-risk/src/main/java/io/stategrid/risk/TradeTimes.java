@@ -22,13 +22,20 @@ final class TradeTimes {
    */
   static void recordClockLag(Row<BookSource> source, Row<OrderState> order, long reportTimeMs) {
     long grantTimeMs = order.getLong(OrderState.GRANT_TIME_MS);
-    // The time may have whole seconds.
-    long lagMs = Math.max(0, grantTimeMs - reportTimeMs - 999);
-    if (grantTimeMs != 0
-        && lagMs <= MAX_OFFSET_MS
-        && lagMs != source.getLong(BookSource.CLOCK_LAG_MS)) {
+    long lagMs = computeClockLagMs(grantTimeMs, reportTimeMs);
+    if (grantTimeMs != 0 && lagMs >= 0 && lagMs != source.getLong(BookSource.CLOCK_LAG_MS)) {
       source.setLong(BookSource.CLOCK_LAG_MS, lagMs);
     }
+  }
+
+  /**
+   * Returns the least lag of a clock that showed {@code venueTimeMs} after {@code wallTimeMs}, or
+   * -1 if that is no time.
+   */
+  static long computeClockLagMs(long wallTimeMs, long venueTimeMs) {
+    // The time may have whole seconds.
+    long lagMs = Math.max(0, wallTimeMs - venueTimeMs - 999);
+    return lagMs <= MAX_OFFSET_MS ? lagMs : -1;
   }
 
   /**
@@ -39,8 +46,11 @@ final class TradeTimes {
   static long selectGrantTimeMs(
       ProcessorContext context, Row<BookSource> source, OrderReport trade, long grantTimeMs) {
     ImportCutoff cutoff = ImportCutoff.getCutoff(context, trade.instrument());
+    long correctedMs = trade.timeMs() + source.getLong(BookSource.CLOCK_LAG_MS);
+    // A time in the future refutes the lag: it is outdated, or that of another clock of the venue.
     long earliestMs =
-        Math.max(grantTimeMs, trade.timeMs() + source.getLong(BookSource.CLOCK_LAG_MS));
+        Math.max(
+            grantTimeMs, correctedMs <= context.getWallTimeMs() ? correctedMs : trade.timeMs());
     if (trade.timeMs() < cutoff.timeMs() && earliestMs >= cutoff.importTimeMs()) {
       return earliestMs;
     }

@@ -4,6 +4,7 @@ import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.Row;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test stores rows as one of the releases f4c13b4, 1d28820 and f50aa4d8 did. */
 class BookUpgradeTest extends BookFixture {
@@ -146,10 +146,31 @@ class BookUpgradeTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail("Release 0.1 stored nothing that tells a sub-id from a ClOrdID with a slash.")
   void keepsFirstReleasesOrderOfLongerSessionThatHasNotTraded() {
     storeOrderWithoutState(SOURCE + "/DESK/a", 300, 1);
-    assertEquals(List.of(), applyStatement().releasedOrderIds());
+    for (int count = 0; count < 2; count++) {
+      StatementResult result = applyStatement();
+      assertEquals(List.of(), result.releasedOrderIds());
+      assertTrue(result.detail().contains("orderId=" + SOURCE + "/DESK/a,"), result.detail());
+      assertHeadroom(600);
+    }
+    Reconciler other = createReconciler(SOURCE + "/DESK");
+    other.applyStatement(BOOK, other.beginStatement(BOOK), createStatement());
+    assertHeadroom(900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstReleasesOrderWithSlashEndsByCloseOrAfterItWasListed(boolean isListed) {
+    storeOrderWithoutState(SOURCE + "/DESK/a", 300, 1);
+    if (isListed) {
+      reconcileBook(createStatus("DESK/a", 0, 300));
+    }
+    reconcileBook();
+    if (!isListed) {
+      assertEquals(APPLIED, closeOrder(SOURCE + "/DESK/a"));
+    }
+    assertHeadroom(900);
   }
 
   @Test
@@ -215,6 +236,9 @@ class BookUpgradeTest extends BookFixture {
         new RetiredTables.Session(RetiredTables.Connection.LOGGED_OUT, 0, false, 1));
     storeOrderWithoutState(longerName + "/a", 300, 1);
     storeOrderWithoutState(SOURCE + "/20270108/1", 400, 1);
+    // The release that stored sessions also stored the state of each order.
+    runInBook(context ->
+        OrderRows.getState(context, SOURCE + "/20270108/1").setBoolean(OrderState.COUNTED, true));
 
     assertEquals(List.of(SOURCE + "/20270108/1"), applyStatement().releasedOrderIds());
     assertEquals(UNRECONCILED, reserveAmount(1));

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live reports in a reconciled book, whose order "a" buys 100 at a mark of 1. */
 class ReportProcessorTest extends BookFixture {
@@ -308,6 +309,17 @@ class ReportProcessorTest extends BookFixture {
     applyReport(trade);
     other.applyReport(BOOK, trade.toBuilder().setOrder("other/a").build());
     assertBook(200, 0);
+  }
+
+  @Test
+  @ExpectedToFail("The two reports equal a trade and its drop copy without CopyMsgIndicator.")
+  void equalIdsOfOtherTradersAtTwoVenuesHaltNothing() {
+    Reconciler other = createReconciler("other");
+    other.applyStatement(BOOK, other.beginStatement(BOOK), createStatement());
+    OrderReport trade = createTrade("m", "1", 100).toBuilder().setTotals(100, 0).build();
+    applyReport(trade);
+    assertEquals(
+        APPLIED, other.applyReport(BOOK, trade.toBuilder().setOrder("other/m").build()).status());
   }
 
   @Test

@@ -306,16 +306,49 @@ class StatementCheckTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail("A venue may also bust one leg alone, and no report says which it does.")
   void statementBeforeBustOfSecondLegResumesNothing() {
+    OrderReport[] entries = bustFirstLeg();
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    OrderReport bust =
+        createSellingLeg(entries[2]).toBuilder()
+            .setType(ReportType.BUST)
+            .setExecution(TRADE_DATE, "3", 100, 1)
+            .setReferenceId("1")
+            .build();
+    applyReport(bust);
+    reconcileBook(entries[0], entries[1], entries[2], bust);
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void bustOfOneLegAloneResumesAfterTimeoutAndStatement() {
+    OrderReport[] entries = bustFirstLeg();
+    book.advanceTime(Duration.ofSeconds(6));
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    reconcileBook(entries);
+    assertEquals(-100, getQuantity(INSTRUMENT));
+    assertEquals(APPLIED, reserveAmount(1));
+  }
+
+  @Test
+  @ExpectedToFail("A venue may also bust one leg alone, and no report says which it does.")
+  void grantsNothingBeforeBustOfSecondLegThatIsMinutesLate() {
+    OrderReport[] entries = bustFirstLeg();
+    book.advanceTime(Duration.ofMinutes(2));
+    applyStatement(entries);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  /** Returns the entries of the statement that has followed the bust: both legs, and that bust. */
+  private OrderReport[] bustFirstLeg() {
     OrderReport buy = createTrade("a", "1", 100).toBuilder().setLeg(0).build();
     OrderReport sale = createSellingLeg(buy);
     reconcileBook(buy, sale);
     OrderReport bust =
         createAmendment(ReportType.BUST, "2", "1", 100).toBuilder().setLeg(0).build();
     applyReport(bust);
-    applyStatement(buy, sale, bust);
-    assertEquals(UNRECONCILED, reserveAmount(1));
+    reconcileBook(buy, sale, bust);
+    return new OrderReport[] {buy, sale, bust};
   }
 
   private static OrderReport createSellingLeg(OrderReport buy) {

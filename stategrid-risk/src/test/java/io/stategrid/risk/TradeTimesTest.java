@@ -7,6 +7,7 @@ import static io.stategrid.risk.RiskStatus.HALTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,9 +60,18 @@ class TradeTimesTest extends BookFixture {
     assertHeadroom(900);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10000, 40", "0, 0", "30000, 0"})
+  void booksFillOfOtherTraderIfReplyHasShownLagThatFitsIt(long lagMs, long expectedQuantity) {
+    reconciler.recordVenueTime(List.of(BOOK), cutoffMs, cutoffMs - lagMs);
+    reconcileBook();
+    applyFillAfterImport();
+    assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
+  }
+
   @Test
-  @ExpectedToFail("Without a granted order, nothing tells a clock's lag from a report's delay.")
-  void booksFillOfOtherTraderIfVenueClockIsBehind() {
+  @ExpectedToFail("Without a measured lag, nothing tells a clock's lag from a report's delay.")
+  void booksFillOfOtherTraderIfOnlyItsTransactTimeIsBehind() {
     reconcileBook();
     applyFillAfterImport();
     assertEquals(40, getQuantity(INSTRUMENT));

@@ -9,10 +9,16 @@ import java.time.Duration;
 
 /** The relations between the tick, the release delay and the lease, whether fixed or adaptive. */
 public final class TimingLimits {
-  public static final Duration MAX_AUTOMATIC_TICK = Duration.ofMillis(5);
+  private static final Duration MAX_AUTOMATIC_TICK = Duration.ofMillis(10);
+
+  /** A short lease or release delay lowers the limit of the automatic tick, but not below this. */
+  private static final Duration MIN_TICK_LIMIT = Duration.ofMillis(5);
 
   /** A renewal waits for a tick of the primary, the backup and two relays, after one of its own. */
   private static final int MIN_LEASE_TICK_COUNT = 5;
+
+  /** Twice the age that a frame of a large cluster reaches without any delay. */
+  private static final int MIN_DELAY_TICK_COUNT = 5;
 
   /** What a duty cycle may take beyond two ticks before that counts as a pause of the process. */
   private static final long PAUSE_THRESHOLD_NS = 2_000_000;
@@ -20,8 +26,20 @@ public final class TimingLimits {
   private TimingLimits() {}
 
   /** Returns the longest tick that a member with {@code config} can have. */
-  private static Duration getMaxTick(GridConfig config) {
-    return requireNonNullElse(config.getTickInterval(), MAX_AUTOMATIC_TICK);
+  public static Duration getMaxTick(GridConfig config) {
+    Duration tick = config.getTickInterval();
+    if (tick != null) {
+      return tick;
+    }
+    Duration delay = config.getReleaseDelay();
+    Duration lease = config.getLeaseDuration();
+    long limitNs = delay == null ? Long.MAX_VALUE : delay.toNanos() / MIN_DELAY_TICK_COUNT;
+    if (lease != null) {
+      long renewalTimeNs = lease.minus(requireNonNullElse(delay, Duration.ZERO)).toNanos();
+      limitNs = Math.min(limitNs, renewalTimeNs / MIN_LEASE_TICK_COUNT);
+    }
+    return Duration.ofNanos(
+        Math.clamp(limitNs, MIN_TICK_LIMIT.toNanos(), MAX_AUTOMATIC_TICK.toNanos()));
   }
 
   /** Returns the longest gap between two duty cycles that is not a pause of the process. */
@@ -31,10 +49,11 @@ public final class TimingLimits {
 
   /**
    * Returns the most that one duty cycle advances the membership's timeouts. They are long, so a
-   * short tick need not discount the small delays of a busy host.
+   * short tick need not discount the small delays of a busy host. It exceeds every automatic tick.
    */
   public static long getMaxControlStepNs(GridConfig config) {
-    return getMaxCycleGapNs(Math.max(getMaxTick(config).toNanos(), MAX_AUTOMATIC_TICK.toNanos()));
+    long tickNs = requireNonNullElse(config.getTickInterval(), MIN_TICK_LIMIT).toNanos();
+    return getMaxCycleGapNs(Math.max(tickNs, MIN_TICK_LIMIT.toNanos()));
   }
 
   /**

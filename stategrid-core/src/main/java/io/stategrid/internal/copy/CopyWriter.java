@@ -28,8 +28,10 @@ public final class CopyWriter {
   /** The writer runs at least once in a tick. After this many without that, it is late. */
   private static final int HEARTBEAT_TICK_COUNT = 3;
 
-  /** A longer interval is a pause or an idle time, and predicts nothing. */
+  /** An interval above both is a pause or an idle time, and predicts nothing. */
   private static final long MAX_PROMOTION_LEAD_NS = 1_000_000;
+
+  private static final int PROMOTION_LEADS_PER_TICK = 4;
 
   private final MemberContext context;
   private final CopyMemory memory;
@@ -144,7 +146,9 @@ public final class CopyWriter {
    */
   void promoteReleased() {
     long nowNs = context.readClockNs();
-    memory.promoteReleased(nowNs + Math.min(nowNs - lastPromotionNs, MAX_PROMOTION_LEAD_NS));
+    long maxLeadNs =
+        Math.max(MAX_PROMOTION_LEAD_NS, context.getTickIntervalNs() / PROMOTION_LEADS_PER_TICK);
+    memory.promoteReleased(nowNs + Math.min(nowNs - lastPromotionNs, maxLeadNs));
     lastPromotionNs = nowNs;
   }
 

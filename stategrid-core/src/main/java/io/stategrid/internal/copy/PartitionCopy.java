@@ -32,6 +32,7 @@ public final class PartitionCopy implements LogSink {
   private final PartitionPublisher publisher;
   private final LogFollower follower;
   private final StallMonitor stallMonitor;
+  private final long stalenessNs;
   private CopyRows rows;
 
   private int epoch;
@@ -67,6 +68,7 @@ public final class PartitionCopy implements LogSink {
     this.rows = new CopyRows(memory);
     this.follower = new LogFollower(context, scheduler, partitionId, true, this);
     this.stallMonitor = new StallMonitor(context);
+    stalenessNs = LocalReader.computeStalenessNs(context.getConfig());
   }
 
   int getPartitionId() {
@@ -114,7 +116,7 @@ public final class PartitionCopy implements LogSink {
     }
     closedTimestampNs = closedNs;
     if (range.getLength() > 0 || !publisher.hasView()) {
-      rows.setClockOffsetNs(bounds.getLowNs(context.getNowNs()) - context.getNowNs());
+      rows.setClockOffsetNs(estimateReadTimeNs(bounds) - context.getNowNs());
     }
     publisher.publishAppliedIndex(
         lastIndex, lastIndex <= baseVersion ? Long.MIN_VALUE : lastReleaseTimeNs);
@@ -250,6 +252,14 @@ public final class PartitionCopy implements LogSink {
     importEndIndex = 0;
     rows.close();
     rows = new CopyRows(memory);
+  }
+
+  /** On a slow network, reads see a write milliseconds before the lower bound has passed it. */
+  private long estimateReadTimeNs(ClockBounds bounds) {
+    long lowNs = bounds.getLowNs(context.getNowNs());
+    return bounds.isKnown()
+        ? Math.max(lowNs, bounds.getHighNs(context.getNowNs()) - stalenessNs)
+        : lowNs;
   }
 
   private void beginEpoch(int newEpoch, long memberId) {

@@ -39,6 +39,7 @@ final class DutyCycle implements Schedule {
   private final StartupLog startupLog;
   private final CycleScheduler scheduler = new CycleScheduler();
   private final ClosedLoopDetector closedLoop;
+  private final RoundTrigger roundTrigger;
   private boolean wasReady;
   private boolean hasSlept;
   private boolean hasBackgroundWork;
@@ -75,6 +76,7 @@ final class DutyCycle implements Schedule {
     this.rowMemoryMonitor = rowMemoryMonitor;
     this.readiness = readiness;
     closedLoop = new ClosedLoopDetector(context);
+    roundTrigger = new RoundTrigger(context);
     transport.setPeriodicTypes(DutyCycle::isPeriodic);
     transport.setStreamFilter(
         MessageType.FRAME, () -> hostCopy.isWriting() || listeners.hasSubscriptions());
@@ -85,13 +87,19 @@ final class DutyCycle implements Schedule {
     context.getWaker().reset();
     long tickIntervalNs = tickPolicy.getIntervalNs();
     long idleTimeNs = context.getIdleTimeNs();
-    CycleType type = scheduler.beginCycle(context.advanceTime(tickIntervalNs), tickIntervalNs);
+    long startNs = context.advanceTime(tickIntervalNs);
+    CycleType type =
+        scheduler.beginCycle(
+            startNs, transport.isRelay() ? context.getRoundIntervalNs() : tickIntervalNs);
     long datagramCount = transport.getDatagramCount();
     long routedMessageCount = transport.getRoutedMessageCount();
     long idleNs = context.getIdleTimeNs() - idleTimeNs;
     cluster.advanceTime(context.getNowNs(), idleNs);
     transport.addIdleTime(idleNs);
     int messageCount = transport.poll(messageHandler);
+    if (roundTrigger.takeTrigger() && isFollowingOwner()) {
+      type = scheduler.triggerTick();
+    }
     cluster.doWorkIfDue(context.advanceTime(tickIntervalNs));
     hostCopy.doWork(type == CycleType.TICK);
     updates.doWork();
@@ -126,6 +134,10 @@ final class DutyCycle implements Schedule {
 
   ClosedLoopDetector getClosedLoopDetector() {
     return closedLoop;
+  }
+
+  RoundTrigger getRoundTrigger() {
+    return roundTrigger;
   }
 
   @Override
@@ -174,6 +186,11 @@ final class DutyCycle implements Schedule {
         || type == MessageType.ROW_USAGE;
   }
 
+  /** A relay that is an owner keeps its own ticks, on which its heartbeats and leases depend. */
+  private boolean isFollowingOwner() {
+    return tickPolicy.isWide() && transport.isRelay() && !partitions.hasAssignment();
+  }
+
   private void runTickSteps() {
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
@@ -184,7 +201,7 @@ final class DutyCycle implements Schedule {
     hostCopy.setMemoryFull(rowMemoryMonitor.isProcessFull());
     runner.getQuarantine().doWork();
     transport.setRelayRequired(hostCopy.isHostWriter());
-    transport.setBypassRequested(partitions.hasAssignment());
+    transport.setBypassRequested(partitions.hasAssignment() && !tickPolicy.isWide());
     partitions.doWork(true);
     transport.flush();
     listeners.doWork();

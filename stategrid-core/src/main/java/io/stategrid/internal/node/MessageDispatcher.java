@@ -36,6 +36,7 @@ final class MessageDispatcher implements MessageHandler {
   private final ConflationPolicy conflation;
   private final RowMemoryMonitor rowMemoryMonitor;
   private final ClosedLoopDetector closedLoop;
+  private final RoundTrigger roundTrigger;
   private final LongConsumer statisticsRequestHandler;
   private final MessageReader reader;
 
@@ -52,8 +53,10 @@ final class MessageDispatcher implements MessageHandler {
       ConflationPolicy conflation,
       RowMemoryMonitor rowMemoryMonitor,
       ClosedLoopDetector closedLoop,
+      RoundTrigger roundTrigger,
       LongConsumer statisticsRequestHandler) {
     this.closedLoop = closedLoop;
+    this.roundTrigger = roundTrigger;
     this.context = context;
     this.cluster = cluster;
     this.partitions = partitions;
@@ -87,6 +90,9 @@ final class MessageDispatcher implements MessageHandler {
       case MessageType.FRAME -> {
         if (hostCopy.isWriting() || listeners.hasSubscriptions()) {
           frame.readFrom(reader);
+          if (frame.isHeartbeat()) {
+            roundTrigger.onHeartbeat(sourceId);
+          }
           hostCopy.onFrame(sourceId, frame);
           listeners.onFrame(sourceId, frame);
         }

@@ -180,6 +180,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               conflation,
               rowMemoryMonitor,
               dutyCycle.getClosedLoopDetector(),
+ dutyCycle.getRoundTrigger(),
               this::sendStatistics);
       context.addProblemSource(cluster::collectProblems);
       context.addProblemSource(consumer -> hostCopy.collectProblems(cluster.getStatus(), consumer));
@@ -387,6 +388,8 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
 
     declarations.updateCatalog(state.catalog());
     tickPolicy.setMembers(state.members());
+    transport.setFanOut(tickPolicy.getFanOut());
+    context.setTicksPerRound(tickPolicy.getTicksPerRound());
     removedMembers.onClusterState(state, context.getNowNs());
     runner.onClusterState(state);
     partitions.onClusterState(state);

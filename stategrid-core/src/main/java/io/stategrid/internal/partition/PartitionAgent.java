@@ -269,7 +269,8 @@ public final class PartitionAgent {
     boolean isHeartbeatDue = isTick && context.getNowNs() >= nextHeartbeatNs;
     if (isHeartbeatDue) {
       congestion.recordHeartbeat();
-      nextHeartbeatNs = context.getNowNs() + context.getTickIntervalNs() * 3 / 4;
+      nextHeartbeatNs =
+          context.getNowNs() + context.getRoundIntervalNs() - context.getTickIntervalNs() / 4;
     }
     long releaseDelayNs = releaseDelayPolicy.getDelayNs();
     if (isTick) {

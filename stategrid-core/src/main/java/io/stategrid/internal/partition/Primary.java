@@ -282,7 +282,10 @@ final class Primary implements RowSource {
     }
     long commitIndex = getCommitIndex();
     long targetNs = Math.min(context.getNowNs() + releaseDelayNs, leaseEndNs);
-    if (commitIndex > publishedIndex && closedTimestampNs < leaseEndNs) {
+    // A relay sends once in a round, so an earlier frame would only conflate less.
+    boolean mayRelease =
+        isHeartbeatDue || context.getRoundIntervalNs() == context.getTickIntervalNs();
+    if (mayRelease && commitIndex > publishedIndex && closedTimestampNs < leaseEndNs) {
       closedTimestampNs = Math.max(context.getNowNs(), closedTimestampNs + 1);
       releaseEntries(commitIndex, targetNs, isHeartbeatDue);
     } else if (isHeartbeatDue) {

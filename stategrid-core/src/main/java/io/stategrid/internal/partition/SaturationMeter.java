@@ -51,7 +51,7 @@ final class SaturationMeter {
   /** Records a tick. It is an overrun if it is late, or leaves messages of callers waiting. */
   void recordCycle(boolean hasBacklog) {
     long nowNs = context.getNowNs() - context.getIdleTimeNs();
-    long tickIntervalNs = context.getTickIntervalNs();
+    long tickIntervalNs = context.getRoundIntervalNs(); // A relay ticks once in a round.
     long gapNs = Math.min(nowNs - lastCycleNs, MAX_COUNTED_GAP_NS);
     lastCycleNs = nowNs;
     boolean isLate = gapNs - tickIntervalNs > Math.max(tickIntervalNs / 2, MAX_WAKE_UP_DELAY_NS);

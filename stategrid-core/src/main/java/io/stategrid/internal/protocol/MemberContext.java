@@ -39,6 +39,7 @@ public final class MemberContext {
   private long plannedIdleNs;
   private long idleTimeNs;
   private long tickIntervalNs;
+  private int ticksPerRound = 1;
   private long retryTimeoutNs;
   private long nextWarningNs;
   private long updateEventCount;
@@ -142,6 +143,15 @@ public final class MemberContext {
 
   public long getTickIntervalNs() {
     return tickIntervalNs;
+  }
+
+  public void setTicksPerRound(int ticksPerRound) {
+    this.ticksPerRound = ticksPerRound;
+  }
+
+  /** Returns the interval between the heartbeats of a primary, which is one tick or more. */
+  public long getRoundIntervalNs() {
+    return ticksPerRound * tickIntervalNs;
   }
 
   /** Returns how long to wait for a reply before the first retry. */

@@ -30,11 +30,11 @@ public final class CongestionMonitor {
   /** Records that a heartbeat is being sent. */
   public void recordHeartbeat() {
     long gapLimitNs =
-        Math.max(MIN_GAP_LIMIT_NS, MAX_COUNTED_GAP_TICK_COUNT * context.getTickIntervalNs());
+        Math.max(MIN_GAP_LIMIT_NS, MAX_COUNTED_GAP_TICK_COUNT * context.getRoundIntervalNs());
     long gapNs = Math.min(context.getNowNs() - heartbeatTimeNs, gapLimitNs);
     heartbeatTimeNs = context.getNowNs();
     smoothedGapNs += (gapNs - smoothedGapNs) / 4;
-    if (smoothedGapNs > CONGESTED_TICK_COUNT * context.getTickIntervalNs()) {
+    if (smoothedGapNs > CONGESTED_TICK_COUNT * context.getRoundIntervalNs()) {
       if (!isCongested()) {
         congestionStartNs = context.getNowNs();
       }

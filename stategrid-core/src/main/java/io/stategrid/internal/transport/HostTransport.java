@@ -1,5 +1,6 @@
 package io.stategrid.internal.transport;
 
+import io.stategrid.FanOut;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
@@ -130,6 +131,11 @@ public final class HostTransport implements Transport {
    */
   public void setRelayRequired(boolean isRequired) {
     election.setRequired(isRequired);
+  }
+
+  /** Replaces the configured fan-out. Hosts may differ in it: a source chooses the whole route. */
+  public void setFanOut(FanOut fanOut) {
+    router.setFanOut(fanOut, context.clock().getTimeNs());
   }
 
   /** Lets this member use the {@link RelayBypass}; true where replicas are held. */

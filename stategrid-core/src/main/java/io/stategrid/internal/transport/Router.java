@@ -33,8 +33,8 @@ final class Router {
 
   private final PeerTable peers;
   private final long localHostId;
-  private final FanOut fanOut;
   private final TransportCounters counters;
+  private FanOut fanOut;
   private HostLayout layout;
   private int localIndex;
   private boolean isOutdated;
@@ -46,6 +46,13 @@ final class Router {
     this.fanOut = fanOut;
     this.counters = counters;
     this.layout = new HostLayout(new long[] {localHostId}, fanOut);
+  }
+
+  void setFanOut(FanOut newFanOut, long nowNs) {
+    if (fanOut != newFanOut) {
+      fanOut = newFanOut;
+      updateLayout(nowNs);
+    }
   }
 
   /** Arranges the hosts of the peer table, after it has changed. */

@@ -3,6 +3,7 @@ package io.stategrid.internal.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import io.stategrid.FanOut;
 import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.TestMembers;
 import io.stategrid.internal.config.Capacities;
@@ -23,10 +24,10 @@ final class TickPolicyTest {
     "10, 1, 0, 450",
     "17, 1, 0, 720",
     "6, 4, 0, 960",
-    "30, 1, 0, 1000",
-    "15, 4, 0, 1200",
-    "60, 4, 0, 4800",
-    "60, 5, 0, 5000",
+    "30, 1, 0, 1200",
+    "15, 4, 0, 2400",
+    "60, 4, 0, 9600",
+    "60, 5, 0, 10000",
     "3, 1, 900, 900",
     "3, 1, 50000, 2000"
   })
@@ -35,6 +36,35 @@ final class TickPolicyTest {
     TickPolicy policy = createPolicy(GridConfig.builder(), roundTripUs, false);
     policy.setMembers(TestMembers.createMembers(hostCount, membersPerHost));
     assertEquals(expectedUs * 1000, policy.getIntervalNs());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "16, 4, fan_out, automatic, 2560, AUTOMATIC, 1",
+    "17, 4, fan_out, automatic, 2720, DIRECT, 2",
+    "60, 4, fan_out, automatic, 9600, DIRECT, 2",
+    "60, 2, fan_out, automatic, 4800, AUTOMATIC, 1",
+    "84, 4, fan_out, automatic, 10000, AUTOMATIC, 1",
+    "60, 4, fan_out, two_hop, 9600, TWO_HOP, 1",
+    "60, 4, fan_out, direct, 9600, DIRECT, 1",
+    "60, 4, tick_interval, 2ms, 2000, AUTOMATIC, 1",
+    "60, 4, release_delay, 20ms, 5000, AUTOMATIC, 1",
+    "60, 4, release_delay, 48ms, 9600, DIRECT, 2",
+    "60, 4, lease_duration, 30ms, 6000, AUTOMATIC, 1"
+  })
+  void largeClusterSendsDirectlyIfItsTickIsLong(
+      int hostCount,
+      int membersPerHost,
+      String setting,
+      String value,
+      long expectedUs,
+      FanOut expectedFanOut,
+      int expectedTicksPerRound) {
+    TickPolicy policy = createPolicy(GridConfig.builder().set(setting, value), 0, false);
+    policy.setMembers(TestMembers.createMembers(hostCount, membersPerHost));
+    assertEquals(expectedUs * 1000, policy.getIntervalNs());
+    assertEquals(expectedFanOut, policy.getFanOut());
+    assertEquals(expectedTicksPerRound, policy.getTicksPerRound());
   }
 
   @Test
@@ -46,7 +76,7 @@ final class TickPolicyTest {
 
   @Test
   void memberHasTheLongestTickUntilItsAdmission() {
-    assertEquals(5_000_000, createPolicy(GridConfig.builder(), 0, false).getIntervalNs());
+    assertEquals(10_000_000, createPolicy(GridConfig.builder(), 0, false).getIntervalNs());
   }
 
   @ParameterizedTest
@@ -63,7 +93,7 @@ final class TickPolicyTest {
       builder.setTickInterval(Duration.ofMillis(fixedTickMs));
     }
     TickPolicy policy = createPolicy(builder, 0, isRelay);
-    policy.setMembers(TestMembers.createMembers(50, 4));
+    policy.setMembers(TestMembers.createMembers(25, 4));
 
     CycleScheduler scheduler = new CycleScheduler();
     int tickCount = 0;

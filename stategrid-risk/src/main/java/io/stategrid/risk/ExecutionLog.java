@@ -10,15 +10,19 @@ import java.time.Duration;
 
 /**
  * A page of one position's executions, in booking order. The row key of the newest page is the
- * instrument. A full page moves to a string key with its index, in a table with a retention.
+ * instrument. A full page moves to a string key with its index, in a table with a retention. Every
+ * 16 and 256 full pages are merged into the row of the last one.
  *
+ * @param pageIndex the index of the first page in this row
  * @param earlierMaxTimeMs the latest time in all earlier pages
- * @param entries the signed quantity, the time and the original trade's time of each execution
+ * @param entries as release 0.4 stored them: the signed quantity, the time and the original trade's
+ *     time of each execution
+ * @param packedEntries the {@link ExecutionEntries} of any later page
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
-record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
+record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[] packedEntries) {
   /** The rows have the retention that {@link RiskModel} declares, which is at least this long. */
-  private static final Table<ExecutionLog> TABLE = createTable(Duration.ofMillis(1));
+  static final Table<ExecutionLog> TABLE = createTable(Duration.ofMillis(1));
 
   /** A newest page never expires, so that it shows whether the earlier pages have. */
   static final Table<ExecutionLog> HEAD_TABLE =
@@ -30,43 +34,50 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
       TABLE.getSchema().getLongField("earlierMaxTimeMs");
   private static final BytesField<ExecutionLog> ENTRIES =
       TABLE.getSchema().getBytesField("entries");
-  private static final int ENTRY_LENGTH = 3 * Long.BYTES;
+  private static final BytesField<ExecutionLog> PACKED_ENTRIES =
+      TABLE.getSchema().getBytesField("packedEntries");
 
-  /** Each execution replicates the newest page, so pages are short. */
-  private static final int PAGE_LENGTH = 4 * ENTRY_LENGTH;
+  /**
+   * Each execution replicates the newest page, so pages are short. One entry of 31 bytes can exceed
+   * this length, and 256 such pages still fit a row.
+   */
+  private static final int PAGE_LENGTH = 20;
 
-  private static final ThreadLocal<ByteBuffer> BUFFER =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocate(PAGE_LENGTH));
+  private static final int MERGED_PAGE_COUNT = 16;
+  private static final int MAX_MERGED_PAGE_COUNT = 256;
+
+  private static final ThreadLocal<ExecutionEntries> ENTRY_BUFFER =
+      ThreadLocal.withInitial(ExecutionEntries::new);
+  private static final ThreadLocal<ExecutionEntries> MERGE_BUFFER =
+      ThreadLocal.withInitial(ExecutionEntries::new);
 
   static Table<ExecutionLog> createTable(Duration retention) {
     return Table.ofReplicasOnly(RiskModel.EXECUTION_LOG_NAME, ExecutionLog.class, retention);
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // BUFFER is allocated on the heap.
   static void appendEntry(
       ProcessorContext context, long instrument, long quantity, long timeMs, long tradeTimeMs) {
-    Row<ExecutionLog> page = context.getRow(HEAD_TABLE, instrument);
-    if (!page.exists()) {
-      migrateHead(context.getRow(TABLE, instrument), page);
+    Row<ExecutionLog> head = context.getRow(HEAD_TABLE, instrument);
+    if (!head.exists()) {
+      migrateHead(context.getRow(TABLE, instrument), head);
     }
-    ByteBuffer entries = BUFFER.get();
-    entries.position(page.copyBytes(ENTRIES, entries.array(), 0));
-    if (!entries.hasRemaining()) {
-      long pageIndex = page.getLong(PAGE_INDEX);
-      long maxTimeMs = page.getLong(EARLIER_MAX_TIME_MS);
-      Row<ExecutionLog> fullPage = getFullPage(context, instrument, pageIndex);
-      fullPage.setLong(PAGE_INDEX, pageIndex);
-      fullPage.setLong(EARLIER_MAX_TIME_MS, maxTimeMs);
-      fullPage.setBytes(ENTRIES, entries.array(), 0, PAGE_LENGTH);
-      for (int offset = Long.BYTES; offset < PAGE_LENGTH; offset += ENTRY_LENGTH) {
-        maxTimeMs = Math.max(maxTimeMs, entries.getLong(offset));
-      }
-      page.setLong(PAGE_INDEX, pageIndex + 1);
-      page.setLong(EARLIER_MAX_TIME_MS, maxTimeMs);
-      entries.clear();
+    ExecutionEntries entries = loadEntries(head);
+    if (!entries.addEntry(quantity, timeMs, tradeTimeMs, PAGE_LENGTH)) {
+      long maxTimeMs = entries.getMaxTimeMs();
+      long pageCount = head.getLong(PAGE_INDEX) + 1;
+      int mergedCount =
+          pageCount % MAX_MERGED_PAGE_COUNT == 0
+              ? MAX_MERGED_PAGE_COUNT
+              : pageCount % MERGED_PAGE_COUNT == 0 ? MERGED_PAGE_COUNT : 1;
+      Row<ExecutionLog> fullPage = getFullPage(context, instrument, pageCount - 1);
+      mergePages(context, instrument, pageCount - mergedCount, head, fullPage)
+          .storeEntries(fullPage, PACKED_ENTRIES);
+      head.setLong(PAGE_INDEX, pageCount);
+      head.setLong(EARLIER_MAX_TIME_MS, maxTimeMs);
+      entries.clearEntries(maxTimeMs);
+      entries.addEntry(quantity, timeMs, tradeTimeMs);
     }
-    entries.putLong(quantity).putLong(timeMs).putLong(tradeTimeMs);
-    page.setBytes(ENTRIES, entries.array(), 0, entries.position());
+    entries.storeEntries(head, PACKED_ENTRIES);
   }
 
   /**
@@ -86,13 +97,10 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
       page = context.getRow(TABLE, instrument);
     }
     while (page.exists()) {
-      for (ByteBuffer entries = ByteBuffer.wrap(page.getBytes(ENTRIES)); entries.hasRemaining(); ) {
-        long quantity = entries.getLong();
-        long timeMs = entries.getLong();
-        long tradeTimeMs = entries.getLong();
-        if (timeMs >= cutoffMs) {
-          sum = Math.addExact(sum, quantity);
-          if (tradeTimeMs < cutoffMs) {
+      for (ExecutionEntries entries = loadEntries(page); entries.seekNextEntry(); ) {
+        if (entries.getTimeMs() >= cutoffMs) {
+          sum = Math.addExact(sum, entries.getQuantity());
+          if (entries.getTradeTimeMs() < cutoffMs) {
             doubtHandler.run();
           }
         }
@@ -108,10 +116,56 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries) {
     return sum;
   }
 
+  /**
+   * Returns the entries from {@code firstIndex} up to {@code lastPage}, and deletes the rows before
+   * that page. It starts after any page that has expired or is of release 0.4, and writes that
+   * start to {@code target}.
+   */
+  private static ExecutionEntries mergePages(
+      ProcessorContext context,
+      long instrument,
+      long firstIndex,
+      Row<ExecutionLog> lastPage,
+      Row<ExecutionLog> target) {
+    long pageIndex = lastPage.getLong(PAGE_INDEX);
+    Row<ExecutionLog> previousPage =
+        pageIndex > firstIndex ? getFullPage(context, instrument, pageIndex - 1) : null;
+    ExecutionEntries merged;
+    if (previousPage != null && previousPage.getLength(PACKED_ENTRIES) > 0) {
+      merged = mergePages(context, instrument, firstIndex, previousPage, target);
+      previousPage.delete();
+    } else {
+      target.setLong(PAGE_INDEX, pageIndex);
+      target.setLong(EARLIER_MAX_TIME_MS, lastPage.getLong(EARLIER_MAX_TIME_MS));
+      merged = MERGE_BUFFER.get();
+      merged.clearEntries(lastPage.getLong(EARLIER_MAX_TIME_MS));
+    }
+    for (ExecutionEntries entries = loadEntries(lastPage); entries.seekNextEntry(); ) {
+      merged.addEntry(entries.getQuantity(), entries.getTimeMs(), entries.getTradeTimeMs());
+    }
+    return merged;
+  }
+
+  /** Overwrites the result of the previous call. */
+  private static ExecutionEntries loadEntries(Row<ExecutionLog> page) {
+    ExecutionEntries entries = ENTRY_BUFFER.get();
+    long earlierMaxTimeMs = page.getLong(EARLIER_MAX_TIME_MS);
+    entries.loadEntries(page, PACKED_ENTRIES, earlierMaxTimeMs);
+    if (page.getLength(ENTRIES) > 0) {
+      for (ByteBuffer stored = ByteBuffer.wrap(page.getBytes(ENTRIES)); stored.hasRemaining(); ) {
+        entries.addEntry(stored.getLong(), stored.getLong(), stored.getLong());
+      }
+      entries.rewindCursor(earlierMaxTimeMs);
+    }
+    return entries;
+  }
+
   /** Release 0.4 stored the newest page with the others. */
   private static void migrateHead(Row<ExecutionLog> storedHead, Row<ExecutionLog> head) {
     if (storedHead.exists()) {
-      head.set(storedHead.get());
+      head.setLong(PAGE_INDEX, storedHead.getLong(PAGE_INDEX));
+      head.setLong(EARLIER_MAX_TIME_MS, storedHead.getLong(EARLIER_MAX_TIME_MS));
+      loadEntries(storedHead).storeEntries(head, PACKED_ENTRIES);
       storedHead.delete();
     }
   }

@@ -1,35 +1,27 @@
 package io.stategrid.risk;
 
-import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
-import io.stategrid.Schema;
 import io.stategrid.Table;
 import io.stategrid.Value;
 import java.time.Duration;
 
 /** Marks and fills. Each writes two copied rows: the position and the book's exposure. */
 final class PositionProcessors {
-  /**
-   * A booked fill. The row key is the execution id, or a string for each further leg of that id.
-   *
-   * @param leg the instrument and the side; 0 in a row that was stored without them
-   */
-  record Execution(long leg) {}
-
-  private static final LongField<Execution> LEG = Schema.of(Execution.class).getLongField("leg");
-
   /** For a processor that does not know the retention: any declared one is at least this long. */
-  static final Table<Execution> READ_ONLY_TABLE = createTable(Duration.ofMillis(1));
+  static final Table<Execution> READ_ONLY_TABLE = Execution.createTable(Duration.ofMillis(1));
 
   private final Table<Execution> executionTable;
 
-  PositionProcessors(Duration executionRetention) {
-    executionTable = createTable(executionRetention);
-  }
+  // Several grids in one JVM run the same processors, each on its own thread.
+  @SuppressWarnings("ThreadLocalUsage") // The set depends on this model's retention.
+  private final ThreadLocal<ExecutionIds> executionIds;
 
-  private static Table<Execution> createTable(Duration retention) {
-    return Table.ofReplicasOnly("risk.executions", Execution.class, retention);
+  PositionProcessors(Duration executionRetention) {
+    Table<Execution> table = Execution.createTable(executionRetention);
+    executionTable = table;
+    executionIds =
+        ThreadLocal.withInitial(() -> new ExecutionIds(table, ExecutionIds.LARGE_BUCKET_COUNT));
   }
 
   Table<Execution> getExecutionTable() {
@@ -83,22 +75,11 @@ final class PositionProcessors {
     Firm.checkScale(instrument, arguments.getBoolean(FillArguments.USES_INSTRUMENT_SCALE));
     long quantity = arguments.getLong(FillArguments.QUANTITY);
     long executionId = arguments.getLong(FillArguments.EXECUTION_ID);
-    long leg = (instrument << 2) | (quantity < 0 ? 2 : 1);
-    Row<Execution> execution = context.getRow(executionTable, executionId);
-    long firstLeg = execution.getLong(LEG);
-    if (firstLeg != 0 && firstLeg != leg) {
-      // Further legs are found through the first, so this write extends its retention to theirs.
-      execution.setLong(LEG, firstLeg);
-      execution =
-          context.getRow(
-              executionTable,
-              StringKeys.appendLeg(StringKeys.formatKey(executionId), instrument, quantity));
-    }
     Row<Position> position = context.getRow(Position.TABLE, instrument);
     Row<BookExposure> exposure = BookRows.getExposureRow(context);
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     RiskStatus status = RiskStatus.APPLIED;
-    if (execution.exists()) {
+    if (!executionIds.get().addFill(context, instrument, quantity, executionId)) {
       status = RiskStatus.DUPLICATE;
     } else if (!position.exists()) {
       status = RiskStatus.UNKNOWN_POSITION;
@@ -106,7 +87,6 @@ final class PositionProcessors {
       ImportCutoff.recordTrade(context, instrument, quantity, 0);
       PositionRows.addTrade(
           context, position, quantity, 0, BookRows.getSequence(exposure, limit) + 1);
-      execution.setLong(LEG, leg);
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);

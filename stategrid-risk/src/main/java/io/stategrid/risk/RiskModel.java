@@ -331,6 +331,7 @@ public final class RiskModel {
             ImportFence.TABLE,
             LimitProcessors.AMOUNT_TABLE,
             positions.getExecutionTable(),
+            ExecutionIds.BUCKET_TABLE,
             trades.getTradeTable(),
             stored.getReportTable());
   }

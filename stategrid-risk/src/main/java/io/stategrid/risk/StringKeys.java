@@ -9,6 +9,9 @@ import java.util.regex.Pattern;
 
 /** Builds string keys without allocating. Each call overwrites the previous call's key. */
 final class StringKeys {
+  /** The greatest index of {@link #encodeKey}. */
+  static final int MAX_INDEX = (1 << 28) - 1;
+
   // Several grids in one JVM run the same processors, each on its own thread.
   private static final ThreadLocal<StringBuilder> KEY = ThreadLocal.withInitial(StringBuilder::new);
 
@@ -38,6 +41,20 @@ final class StringKeys {
     StringBuilder key = KEY.get();
     key.setLength(0);
     return key.append(number);
+  }
+
+  /** Returns a key with 7 bits in each character: 8 bytes if {@code number} has up to 21 bits. */
+  static StringBuilder encodeKey(char prefix, int index, long number) {
+    StringBuilder key = KEY.get();
+    key.setLength(0);
+    key.append(prefix);
+    for (int bits = MAX_INDEX; bits != 0; bits >>>= 7, index >>>= 7) {
+      key.append((char) (index & 0x7F));
+    }
+    for (; number != 0; number >>>= 7) {
+      key.append((char) (number & 0x7F));
+    }
+    return key;
   }
 
   /** Turns an execution id into the key of its leg in {@code instrument} on one side. */

@@ -12,16 +12,20 @@ import io.stategrid.Value;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.IdentityHashMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Runs the processors on one reused row for each table. */
+/** Runs the processors on one reused row for each table, or each key of the executions. */
 class AllocationTest implements ProcessorContext {
   private static final int CALL_COUNT = 20_000;
 
   private final IdentityHashMap<Table<?>, Row<?>> rows = new IdentityHashMap<>();
+  private final TreeMap<StringBuilder, Row<?>> executionRows = new TreeMap<>();
+  private final StringBuilder executionKey = new StringBuilder();
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
   private int rejectionCount;
   private long instrument = 7;
+  private long elapsedMs;
 
   @Test
   void markFillAndReserveAllocateNothingInBookWithOpenOrder() {
@@ -49,10 +53,15 @@ class AllocationTest implements ProcessorContext {
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocatedBytes = 0;
-    // The first round loads the classes.
+    // The first round loads the classes, and creates the rows that the second one reuses.
     for (int round = 0; round < 2; round++) {
+      executionRows.values().forEach(Row::delete);
+      getRow(ExecutionIds.BUCKET_TABLE, instrument).delete();
+      getRow(ExecutionLog.HEAD_TABLE, instrument).delete();
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int index = 1; index <= CALL_COUNT; index++) {
+        elapsedMs = index;
+        fill.setLong(FillArguments.EXECUTION_ID, 3L * index);
         mark.setLong(MarkArguments.PRICE, index);
         runProcessor(RiskModel.MARK, mark);
         runProcessor(model.getFillProcessor(), fill);
@@ -78,7 +87,7 @@ class AllocationTest implements ProcessorContext {
   public <T> Row<T> getRow(Table<T> table, long key) {
     Row<T> row = getRow(table, "").setKey(key);
     if (table.getRetention() != null) {
-      row.delete(); // Every execution id is new.
+      row.delete(); // No earlier release has stored a row.
     }
     return row;
   }
@@ -86,7 +95,15 @@ class AllocationTest implements ProcessorContext {
   @Override
   @SuppressWarnings("unchecked") // The table created the row.
   public <T> Row<T> getRow(Table<T> table, CharSequence key) {
-    return (Row<T>) rows.computeIfAbsent(table, Table::newRow);
+    if (table.getRetention() == null || key.isEmpty()) {
+      return (Row<T>) rows.computeIfAbsent(table, Table::newRow);
+    }
+    executionKey.setLength(0);
+    executionKey.append(table.getName()).append(key);
+    if (!executionRows.containsKey(executionKey)) {
+      executionRows.put(new StringBuilder(executionKey), table.newRow());
+    }
+    return (Row<T>) executionRows.get(executionKey);
   }
 
   @Override
@@ -96,7 +113,7 @@ class AllocationTest implements ProcessorContext {
 
   @Override
   public long getPartitionTimeMs() {
-    return 1_800_000_000_000L;
+    return 1_800_000_000_000L + elapsedMs;
   }
 
   @Override

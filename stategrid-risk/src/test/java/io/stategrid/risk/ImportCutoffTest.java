@@ -76,7 +76,8 @@ class ImportCutoffTest extends BookFixture {
     assertEquals(105, getQuantity(INSTRUMENT));
     assertFalse(getLimit().halted());
 
-    for (int index = 2; index < 10; index++) {
+    for (int index = 2; index < 20; index++) {
+      book.advanceTime(Duration.ofMillis(1));
       applyTrade(Integer.toString(index), "", 5, 1);
     }
     book.advanceTime(RiskModel.DEFAULT_EXECUTION_RETENTION.plusDays(1));

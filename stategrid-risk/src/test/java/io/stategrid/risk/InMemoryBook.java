@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -172,6 +173,19 @@ final class InMemoryBook implements ProcessorContext {
         .count();
   }
 
+  /** Returns how many rows the last update accessed by key. */
+  int getAccessedRowCount() {
+    return openRows.size();
+  }
+
+  /** Returns the committed records of {@code table}. */
+  <T> List<T> listRecords(Table<T> table) {
+    return records.entrySet().stream()
+        .filter(entry -> entry.getKey().table().getId() == table.getId())
+        .map(entry -> table.getSchema().getRecordType().cast(entry.getValue()))
+        .toList();
+  }
+
   /** Also removes the rows whose retention has ended. */
   void advanceTime(Duration duration) {
     timeMs += duration.toMillis();
@@ -183,7 +197,9 @@ final class InMemoryBook implements ProcessorContext {
               key.table().getName().equals(RiskModel.EXECUTION_LOG_NAME)
                   ? RiskModel.DEFAULT_EXECUTION_RETENTION
                   : key.table().getRetention();
-          return retention != null && timeMs - writeTimesMs.get(key) > retention.toMillis();
+          // The grid keeps a row for at least 1.0002 times its retention.
+          return retention != null
+              && timeMs - writeTimesMs.get(key) > retention.toMillis() * 5001 / 5000;
         });
   }
 

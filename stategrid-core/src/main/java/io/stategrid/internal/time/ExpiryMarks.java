@@ -32,7 +32,10 @@ final class ExpiryMarks {
   private static final int INTERVAL_COUNT = 16;
   private static final int MAX_MARK_COUNT = 2 * INTERVAL_COUNT;
 
-  /** A retention is lengthened by this fraction, which exceeds the rate error of the clocks. */
+  /**
+   * A retention is lengthened by this fraction. It exceeds the rate error of the clocks by the 200
+   * ppm that docs/internals/store.md promises, and that the risk model's execution ids rely on.
+   */
   private static final int DRIFT_DIVISOR = 2048;
 
   private record Mark(long index, long timeMs) {}

@@ -64,6 +64,19 @@ class PartitionTimeTest {
     assertEquals(LAST_INDEX, countExpiredVersions(time));
   }
 
+  /** 200 ppm are promised, and 200 ppm cover a fast clock. */
+  @Test
+  void keepsRowsFor400PpmLongerThanTheirRetention() {
+    RowData row = new RowData();
+    ExpiryMarks marks = new ExpiryMarks(rows, IDS.getId(), row);
+    long retentionMs = RETENTION.toMillis();
+    marks.advanceTime(LAST_INDEX, 0, retentionMs);
+
+    marks.advanceTime(LAST_INDEX, retentionMs + retentionMs / 2500, retentionMs);
+
+    assertEquals(0, marks.getExpiredVersion());
+  }
+
   @Test
   void expiresNoRowWithoutRetentionInForce() {
     PartitionTime time = openEpoch();

@@ -78,9 +78,7 @@ public final class Worker {
     plan = new FaultPlan(scenario);
     dataSet = new DataSet(scenario);
     GridConfig.Builder builder = WorkerSpec.createConfigBuilder(spec.gridSettings());
-    model =
-        new RiskModel(
-            ExecutionRetention.computeRetention(scenario, builder.build().getUpdateTimeout()));
+    model = new RiskModel();
     config = model.registerWith(builder).addTable(Reporter.MARKERS).build();
     faultInjector = new FaultInjector(spec.clockOffsetNs());
     haltOperator = new HaltOperator(joinedGrid, Path.of(spec.historyRingDirectory()));

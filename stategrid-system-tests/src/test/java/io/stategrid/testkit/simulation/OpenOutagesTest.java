@@ -1,7 +1,6 @@
 package io.stategrid.testkit.simulation;
 
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
-import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static io.stategrid.testkit.simulation.CounterCluster.newRow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,10 +11,6 @@ import io.stategrid.LocalCopy;
 import io.stategrid.Outcome;
 import io.stategrid.ReadStatus;
 import io.stategrid.Row;
-import io.stategrid.risk.AmountArguments;
-import io.stategrid.risk.FillArguments;
-import io.stategrid.risk.MarkArguments;
-import io.stategrid.risk.RiskModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,34 +97,6 @@ class OpenOutagesTest {
       assertTrue(
           all.get(2).getClusterStatus().partitions().stream()
               .noneMatch(partition -> partition.primaryMemberId() == brokenId));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 262: each execution id is a row in memory for the whole retention",
-      withExceptions = AssertionFailedError.class)
-  void executionIdsOfOneTradingDayFitTheRowMemory() {
-    RiskModel model = new RiskModel();
-    configurer = model::registerWith;
-    try (CounterCluster grid = createCluster(3)) {
-      SimulatedProcess primary = grid.getPrimary();
-      primary.getClient().update(RiskModel.CREATE_BOOK, KEY, new AmountArguments(1));
-      primary.getClient().update(RiskModel.MARK, KEY, new MarkArguments(1, 10_000, 0));
-      long startBytes = getStatistic(primary, "row_memory_bytes");
-      int fillCount = 2000;
-
-      for (long id = 1; id <= fillCount; id++) {
-        var result =
-            primary.getClient().update(model.getFillProcessor(), KEY, new FillArguments(1, 1, id));
-        if (result.outcome() != Outcome.APPLIED) {
-          throw new IllegalStateException("executionId=" + id + " has result=" + result);
-        }
-      }
-
-      long bytesPerFill = (getStatistic(primary, "row_memory_bytes") - startBytes) / fillCount;
-      long dailyFillCount = 30_000L * Duration.ofHours(8).toSeconds();
-      assertTrue(bytesPerFill * dailyFillCount < 48L << 30, "bytesPerFill=" + bytesPerFill);
     }
   }
 

@@ -1,0 +1,120 @@
+package io.stategrid.risk;
+
+import io.stategrid.BytesField;
+import io.stategrid.Limits;
+import io.stategrid.Row;
+import java.nio.ByteBuffer;
+
+/**
+ * The entries of one page of an {@link ExecutionLog}, with a cursor. Reusable, for one thread.
+ * Successive executions with equal times are one entry. Each field is a varint:
+ *
+ * <pre>
+ * trade:     | time - previous time | quantity, not 0 |
+ * any other: | time - previous time | 0 | time - trade's time | quantity |
+ * </pre>
+ */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated on the heap.
+final class ExecutionEntries {
+  private final ByteBuffer buffer = ByteBuffer.allocate(Limits.MAX_VALUE_LENGTH);
+  private int length;
+
+  /** The offset of the current entry's second field, or 0 before the first entry. */
+  private int quantityOffset;
+
+  private long quantity;
+  private long timeMs;
+  private long tradeTimeMs;
+  private long maxTimeMs;
+
+  /** {@code earlierMaxTimeMs} is the previous time of the first entry. */
+  void clearEntries(long earlierMaxTimeMs) {
+    buffer.clear();
+    length = 0;
+    quantityOffset = 0;
+    timeMs = earlierMaxTimeMs;
+    maxTimeMs = earlierMaxTimeMs;
+  }
+
+  <T> void loadEntries(Row<T> row, BytesField<T> field, long earlierMaxTimeMs) {
+    clearEntries(earlierMaxTimeMs);
+    length = row.copyBytes(field, buffer.array(), 0);
+  }
+
+  <T> void storeEntries(Row<T> row, BytesField<T> field) {
+    row.setBytes(field, buffer.array(), 0, length);
+  }
+
+  void rewindCursor(long earlierMaxTimeMs) {
+    int storedLength = length;
+    clearEntries(earlierMaxTimeMs);
+    length = storedLength;
+  }
+
+  boolean seekNextEntry() {
+    if (buffer.position() == length) {
+      return false;
+    }
+    timeMs += Varints.getValue(buffer);
+    maxTimeMs = Math.max(maxTimeMs, timeMs);
+    quantityOffset = buffer.position();
+    quantity = Varints.getValue(buffer);
+    tradeTimeMs = timeMs;
+    if (quantity == 0) {
+      tradeTimeMs -= Varints.getValue(buffer);
+      quantity = Varints.getValue(buffer);
+    }
+    return true;
+  }
+
+  /**
+   * Adds an execution after the last entry. Returns false instead if that needs a new entry, and
+   * the list has {@code maxLength} bytes.
+   */
+  boolean addEntry(long newQuantity, long newTimeMs, long newTradeTimeMs, int maxLength) {
+    while (seekNextEntry()) {}
+    long sum = quantity + newQuantity;
+    boolean overflows = ((quantity ^ sum) & (newQuantity ^ sum)) < 0;
+    if (quantityOffset != 0 && timeMs == newTimeMs && tradeTimeMs == newTradeTimeMs && !overflows) {
+      buffer.position(quantityOffset);
+      quantity = sum;
+    } else if (length < maxLength) {
+      Varints.putValue(buffer, newTimeMs - timeMs);
+      quantityOffset = buffer.position();
+      quantity = newQuantity;
+      timeMs = newTimeMs;
+      tradeTimeMs = newTradeTimeMs;
+      maxTimeMs = Math.max(maxTimeMs, timeMs);
+    } else {
+      return false;
+    }
+    if (quantity == 0 || tradeTimeMs != timeMs) {
+      Varints.putValue(buffer, 0);
+      Varints.putValue(buffer, timeMs - tradeTimeMs);
+    }
+    Varints.putValue(buffer, quantity);
+    length = buffer.position();
+    return true;
+  }
+
+  void addEntry(long newQuantity, long newTimeMs, long newTradeTimeMs) {
+    addEntry(newQuantity, newTimeMs, newTradeTimeMs, Integer.MAX_VALUE);
+  }
+
+  long getQuantity() {
+    return quantity;
+  }
+
+  long getTimeMs() {
+    return timeMs;
+  }
+
+  long getTradeTimeMs() {
+    return tradeTimeMs;
+  }
+
+  /** Returns the latest time up to the current entry, including all earlier pages. */
+  long getMaxTimeMs() {
+    return maxTimeMs;
+  }
+}

@@ -1,0 +1,135 @@
+package io.stategrid.risk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.stategrid.Table;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares {@link ExecutionLog} with a list of its entries. */
+class ExecutionLogTest extends BookFixture {
+  private record Entry(long quantity, long timeMs, long tradeTimeMs) {}
+
+  private record Sum(long quantity, boolean isDoubtful) {}
+
+  private static final long START_MS = 1_800_000_000_000L;
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void sumsTradesAndAmendmentsAfterAnyCutoff(int seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    long timeMs = START_MS;
+    storePagesOfRelease4(seed * 37);
+    for (int step = 0; step < 5000; step++) {
+      timeMs += random.nextBoolean() ? 0 : random.nextLong(1L << random.nextInt(12));
+      long entryMs = random.nextInt(20) == 0 ? timeMs - random.nextInt(10_000) : timeMs;
+      long quantity = random.nextInt(10) == 0 ? random.nextInt(3) - 1 : random.nextLong() >> 20;
+      appendEntry(
+          new Entry(quantity, entryMs, entryMs - (random.nextInt(50) == 0 ? step : 0)));
+      if (step % 25 == 0) {
+        assertSum(entries.get(random.nextInt(entries.size())).timeMs + random.nextInt(2));
+      }
+    }
+    assertSum(1);
+  }
+
+  @Test
+  void keepsExtremeValuesInTheLongestPages() {
+    for (int index = 0; index < 600; index++) {
+      long timeMs = index % 2 == 0 ? Long.MAX_VALUE - index : 1 + index;
+      appendEntry(new Entry(index % 4 < 2 ? Long.MAX_VALUE / 8 : Long.MIN_VALUE / 8, timeMs, 0));
+    }
+    assertSum(1);
+    assertSum(Long.MAX_VALUE - 2);
+  }
+
+  @Test
+  void doesNotMergeEntriesWhoseSumOverflows() {
+    appendEntry(new Entry(-5, START_MS, START_MS));
+    appendEntry(new Entry(Long.MAX_VALUE, START_MS + 1, START_MS + 1));
+    appendEntry(new Entry(1, START_MS + 1, START_MS + 1));
+    assertSum(START_MS);
+  }
+
+  @Test
+  void doubtsOnlyCutoffsThatNeedExpiredPages() {
+    appendTrades(100);
+    book.advanceTime(RiskModel.DEFAULT_EXECUTION_RETENTION.plusHours(1));
+    appendTrades(3000);
+    assertSum(START_MS + 100);
+    assertTrue(sumEntries(START_MS + 50).isDoubtful);
+  }
+
+  /** One update may access 4,096 rows. */
+  @Test
+  void sumsManyExecutionsFromFewRows() {
+    appendTrades(20_000);
+    assertSum(START_MS);
+    assertTrue(book.getAccessedRowCount() < 100, "rowCount=" + book.getAccessedRowCount());
+  }
+
+  private void appendTrades(int count) {
+    for (int index = 0; index < count; index++) {
+      long timeMs = START_MS + entries.size();
+      appendEntry(new Entry(1 + index % 100, timeMs, timeMs));
+    }
+  }
+
+  private void storePagesOfRelease4(int entryCount) {
+    runInBook(context -> {
+      Table<ExecutionLog> table = ExecutionLog.TABLE;
+      for (int first = 0; first < entryCount; first += 4) {
+        long earlierMaxTimeMs = first == 0 ? 0 : entries.getLast().timeMs;
+        ByteBuffer bytes = ByteBuffer.allocate(Math.min(4, entryCount - first) * 3 * Long.BYTES);
+        while (bytes.hasRemaining()) {
+          Entry entry = new Entry(7, START_MS - 1000 + entries.size(), START_MS - 1000);
+          bytes.putLong(entry.quantity).putLong(entry.timeMs).putLong(entry.tradeTimeMs);
+          entries.add(entry);
+        }
+        (entries.size() == entryCount
+                ? context.getRow(table, INSTRUMENT)
+                : context.getRow(table, INSTRUMENT + "/" + first / 4))
+            .set(new ExecutionLog(first / 4, earlierMaxTimeMs, bytes.array(), new byte[0]));
+      }
+    });
+    assertSum(START_MS - 990);
+  }
+
+  private void appendEntry(Entry entry) {
+    entries.add(entry);
+    runInBook(context ->
+        ExecutionLog.appendEntry(
+            context, INSTRUMENT, entry.quantity, entry.timeMs, entry.tradeTimeMs));
+  }
+
+  private void assertSum(long cutoffMs) {
+    List<Entry> later = entries.stream().filter(entry -> entry.timeMs >= cutoffMs).toList();
+    assertEquals(
+        new Sum(
+            later.stream().mapToLong(Entry::quantity).sum(),
+            later.stream().anyMatch(entry -> entry.tradeTimeMs < cutoffMs)),
+        sumEntries(cutoffMs),
+        "cutoffMs=" + cutoffMs);
+  }
+
+  private Sum sumEntries(long cutoffMs) {
+    AtomicLong quantity = new AtomicLong();
+    AtomicBoolean isDoubtful = new AtomicBoolean();
+    runInBook(context ->
+        quantity.set(
+            ExecutionLog.sumLaterExecutions(
+                context, INSTRUMENT, cutoffMs, () -> isDoubtful.set(true))));
+    return new Sum(quantity.get(), isDoubtful.get());
+  }
+}

@@ -48,6 +48,7 @@ final class ClusterPlanner {
   private final CatalogPlanner catalogPlanner;
   private final PartitionWeights weights;
   private final PlacementTracker placement;
+  private final PrimaryPolicy policy;
 
   private final Map<Long, Long> handoffTimesNs = new HashMap<>();
   private final Set<Long> restartedNodeIds = new HashSet<>();
@@ -70,6 +71,7 @@ final class ClusterPlanner {
     this.initialHostCount = initialHostCount;
     weights = new PartitionWeights(partitionCount);
     placement = new PlacementTracker(ownersPerHost, weights);
+    policy = new PrimaryPolicy(partitionCount, detector, weights);
     newestEpochs = new int[partitionCount];
     newestEpochTimesNs = new long[partitionCount];
   }
@@ -105,9 +107,10 @@ final class ClusterPlanner {
     ReportIndex reports = new ReportIndex(state, detector);
     weights.updateRates(state, reports, nowNs);
     placement.updateTargets(state, voters, detector, reports);
+    policy.updateScores(state, reports, placement.getTargets(), placement.getHostCount());
     PrimaryChanges changes = new PrimaryChanges(state);
     FailoverPlanner failover =
-        new FailoverPlanner(state, detector, reports, placement.getTargets(), weights, changes);
+        new FailoverPlanner(state, detector, reports, placement.getTargets(), policy, changes);
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
     boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
@@ -184,14 +187,12 @@ final class ClusterPlanner {
             state,
             assignments,
             placement.getTargets(),
-            weights,
+            policy,
             detector,
             reports,
             handoffTimesNs,
-            member -> placement.isAvoided(member, detector),
             changes);
-    // The light partitions' handoffs get a successor's code compiled before a hot one follows.
-    for (int partitionId : weights.orderPartitions(migration::isUrgent)) {
+    for (int partitionId : policy.orderMoves(migration::isUrgent)) {
       Assignment assignment = assignments.get(partitionId);
       List<Long> target = placement.getTargets().get(partitionId);
       ReplicaSet active = assignment.active();
@@ -285,7 +286,7 @@ final class ClusterPlanner {
     ReportIndex reports = new ReportIndex(state, detector);
     FailoverPlanner failover =
         new FailoverPlanner(
-            state, detector, reports, List.of(), weights, new PrimaryChanges(state));
+            state, detector, reports, List.of(), policy, new PrimaryChanges(state));
     List<Assignment> assignments = new ArrayList<>();
     boolean isSealed = true;
     for (Assignment committed : state.assignments()) {

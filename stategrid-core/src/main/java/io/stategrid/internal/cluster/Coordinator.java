@@ -20,11 +20,11 @@ final class Coordinator {
   /** A cluster without news for this long has no short timer running, and is planned rarely. */
   private static final long QUIET_THRESHOLD_NS = 2_500_000_000L;
 
-  private static final long QUIET_PLAN_INTERVAL_NS = 500_000_000;
+  private static final long QUIET_PLAN_INTERVAL_NS = 250_000_000;
 
   /**
    * After this long with only routine heartbeats, the only timers left are the expiries of cut
-   * links and slow hosts. A plan allocates about 2 KB per partition.
+   * links and slow hosts, and the balancing of primaries. A plan allocates about 2 KB per partition.
    */
   private static final long DORMANT_THRESHOLD_NS = 15_000_000_000L;
 
@@ -268,7 +268,7 @@ final class Coordinator {
         return false;
       }
     }
-    return heartbeat.flags() == 0
+    return (heartbeat.flags() & ~Heartbeat.WRITES_COPY) == 0
         && heartbeat.joinRequest() == null
         && heartbeat.lossAcceptance() == null;
   }

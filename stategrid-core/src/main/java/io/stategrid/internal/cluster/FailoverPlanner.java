@@ -38,7 +38,6 @@ final class FailoverPlanner {
   private static final long MIN_UNPROVEN_DURATION_NS = 200_000_000;
   private static final int MAX_STALLED_PROPOSAL_COUNT = 4;
   private static final int MAX_BACKOFF_SHIFT = 8;
-  private static final int LOAD_BIT_COUNT = 48;
 
   /**
    * The number of proposals determines the backoff, so this many stay even if they are redundant.
@@ -50,7 +49,7 @@ final class FailoverPlanner {
   private final ReportIndex reports;
   private final List<List<Long>> targets;
   private final PrimaryChanges changes;
-  private final PrimaryLoads primaryLoads;
+  private final PrimaryPolicy policy;
   private final Set<Long> suspectedMemberIds = new LinkedHashSet<>();
   private final Set<Long> accusedMemberIds = new LinkedHashSet<>();
   private boolean hasPendingAccusation;
@@ -62,14 +61,14 @@ final class FailoverPlanner {
       FailureDetector detector,
       ReportIndex reports,
       List<List<Long>> targets,
-      PartitionWeights weights,
+      PrimaryPolicy policy,
       PrimaryChanges changes) {
     this.changes = changes;
     this.state = state;
     this.detector = detector;
     this.reports = reports;
     this.targets = targets;
-    primaryLoads = new PrimaryLoads(state.assignments(), weights);
+    this.policy = policy;
   }
 
   /** Returns the members that this plan removes from a role because they were accused. */
@@ -280,7 +279,8 @@ final class FailoverPlanner {
       }
     }
     candidates.sort(
-        Comparator.comparingLong(member -> rankAsPrimary(partitionId, assignment, member)));
+        Comparator.comparingInt((Member member) -> rankTakeover(partitionId, assignment, member))
+.thenComparing(policy.compareCandidates(partitionId, true)));
     // A member that may own nothing can still hand its log to a primary from outside the sets.
     if (candidates.isEmpty()
         && !acceptLoss
@@ -295,14 +295,14 @@ final class FailoverPlanner {
     Assignment repaired =
         proposeSet(partitionId, assignment, newest, replicas, excluded, acceptLoss);
     if (repaired != null) {
-      primaryLoads.addRole(replicas.getFirst().nodeId(), partitionId);
+      policy.recordMove(partitionId, newest.primary().nodeId(), replicas.getFirst().nodeId());
       changes.addChange(partitionId, newest, replicas.getFirst(), reason);
     }
     return repaired;
   }
 
-  /** Lower is better. The last term spreads a failed owner's partitions over its backups. */
-  private long rankAsPrimary(int partitionId, Assignment assignment, Member member) {
+  /** Ranks how soon {@code member} could open the partition, and for how long. Lower is better. */
+  private int rankTakeover(int partitionId, Assignment assignment, Member member) {
     ReplicaSet oldest = assignment.getSets().getFirst();
     ReplicaId replica = member.toReplicaId();
     int rank = 0;
@@ -314,9 +314,7 @@ final class FailoverPlanner {
     }
     rank += assignment.proposed().stream().anyMatch(set -> set.primary().equals(replica)) ? 8 : 0;
     rank += member.state() == MemberState.LEAVING ? 4 : 0;
-    rank += detector.isQuarantined(member.memberId()) ? 1 : 0;
-    rank = 2 * rank + (primaryLoads.isCold(member.nodeId()) ? 1 : 0);
-    return ((long) rank << LOAD_BIT_COUNT) + primaryLoads.getLoad(member.nodeId());
+    return rank;
   }
 
   private @Nullable Assignment replaceBackups(

@@ -426,7 +426,7 @@ final class FailureDetector {
     for (Report report : heartbeat.reports()) {
       TimedReport timed = known.get(new ReportKey(report));
       if (timed == null) {
-        hasNewReport |= report.kind() != ReportKind.LOAD;
+        hasNewReport |= !Report.isSample(report.kind(), report.subject());
         timed = new TimedReport(heartbeat.sender().memberId(), report, receiveNs, receiveNs);
       }
       history.reports.add(timed);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,8 @@ final class HostHealth {
 
   private final Map<String, History> historiesByHostName = new TreeMap<>();
   private final Map<Long, History> slowHistoriesByMemberId = new HashMap<>();
-  private final Map<String, Long> stallOutlierTimesNs = new HashMap<>();
+  private final Map<String, Long> silenceStartTimesNs = new HashMap<>();
+  private final StallScores stallScores = new StallScores();
   private long nowNs;
   private boolean isAwaitingConfirmation;
 
@@ -76,6 +78,11 @@ final class HostHealth {
     return isAwaitingConfirmation;
   }
 
+  /** Returns the share of the recent time in which the host of {@code member} has stalled. */
+  long getStallPercent(@Nullable Member member) {
+    return member == null ? 0 : stallScores.getStallPercent(member.hostName());
+  }
+
   boolean isImpaired(long memberId) {
     SlowHost verdict = findVerdict(memberId);
     return verdict != null && verdict.isImpaired();
@@ -96,10 +103,13 @@ final class HostHealth {
     }
     for (Symptom symptom : Symptom.values()) {
       Map<String, Sample> samples = collectSamples(state, detector, symptom);
-      Map<String, Sample> outliers = findOutliers(symptom, samples);
-      if (symptom == Symptom.STALLS) {
-        restrictStallOutliers(outliers, state, detector);
+      if (symptom == Symptom.MISSING_FRAMES) {
+        addMissingFrames(samples, MissingFrames.computeHostPercents(state, detector));
       }
+      Map<String, Sample> outliers =
+          symptom == Symptom.STALLS
+              ? findStallOutliers(samples, state, detector)
+              : findOutliers(symptom, samples);
       judgeOutliers(symptom, outliers, Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST));
     }
     slowHistoriesByMemberId.clear();
@@ -138,6 +148,16 @@ final class HostHealth {
     return samples;
   }
 
+  /** The other hosts report this symptom, so no report tells since when it has been high. */
+  private void addMissingFrames(Map<String, Sample> samples, Map<String, Long> percentsByHost) {
+    percentsByHost.values().removeIf(percent -> !Symptom.MISSING_FRAMES.isHigh(percent));
+    silenceStartTimesNs.keySet().retainAll(percentsByHost.keySet());
+    percentsByHost.forEach((hostName, percent) ->
+        samples.replace(
+            hostName,
+            new Sample(percent, silenceStartTimesNs.computeIfAbsent(hostName, _ -> nowNs))));
+  }
+
   private static Map<String, Sample> findOutliers(Symptom symptom, Map<String, Sample> samples) {
     Map<String, Sample> outliers = new TreeMap<>();
     if (samples.size() >= 2 && !samples.values().stream().allMatch(Sample.NONE::equals)) {
@@ -149,18 +169,25 @@ final class HostHealth {
     return outliers;
   }
 
-  /**
-   * On saturated cores every host's value is high for long, and each is an outlier now and then. So
-   * the confirmation starts again whenever a host is no outlier, or moving its work would not help.
-   */
-  private void restrictStallOutliers(
-      Map<String, Sample> outliers, ClusterState state, FailureDetector detector) {
-    if (!outliers.isEmpty() && areMostHostsBusy(state, detector, outliers.keySet())) {
-      outliers.clear();
-    }
-    stallOutlierTimesNs.keySet().retainAll(outliers.keySet());
-    outliers.replaceAll((hostName, sample) ->
-        new Sample(sample.value(), stallOutlierTimesNs.computeIfAbsent(hostName, _ -> nowNs)));
+  /** Returns the hosts that stall more than usual. That is harmful once it has lasted. */
+  private Map<String, Sample> findStallOutliers(
+      Map<String, Sample> samples, ClusterState state, FailureDetector detector) {
+    Map<String, Long> percentsByHost = new HashMap<>();
+    samples.forEach((hostName, sample) -> percentsByHost.put(hostName, sample.value()));
+    Set<String> highNames = findOutliers(Symptom.STALLS, samples).keySet();
+    stallScores.updateScores(
+        percentsByHost,
+        samples.isEmpty() ? 0 : computeMedian(samples.values()),
+        highNames.isEmpty() || !areMostHostsBusy(state, detector, highNames),
+        nowNs);
+    Map<String, Sample> outliers = new TreeMap<>();
+    percentsByHost.forEach((hostName, percent) -> {
+      if (stallScores.isStalling(hostName)) {
+        long harmfulSinceNs = stallScores.isStarved(hostName) ? nowNs : Long.MAX_VALUE;
+        outliers.put(hostName, new Sample(percent, harmfulSinceNs));
+      }
+    });
+    return outliers;
   }
 
   /** Judges the hosts of the backups, other than {@code outlierNames}, by their load levels. */
@@ -187,8 +214,9 @@ final class HostHealth {
       if (isSlow(hostName)) {
         recordSymptom(hostName, symptom, sample);
       } else if (durationNs < symptom.confirmationDelayNs) {
-        isAwaitingConfirmation |= durationNs >= 0 && symptom != Symptom.STALLS;
-      } else if (outliers.size() <= maxCount && tryMakeRoom(maxCount, outliers.keySet())) {
+        isAwaitingConfirmation |= durationNs >= 0;
+      } else if ((outliers.size() <= maxCount && tryMakeRoom(maxCount, outliers.keySet()))
+          || symptom.stopsUpdates(sample.value())) {
         recordSymptom(hostName, symptom, sample);
       }
     });

@@ -3,10 +3,9 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.cluster.PrimaryChanges.Reason;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +36,8 @@ final class MigrationPlanner {
   private final FailureDetector detector;
   private final ReportIndex reports;
   private final Map<Long, Long> handoffTimesNs;
-  private final Predicate<Member> isAvoided;
   private final PrimaryChanges changes;
-  private final PrimaryLoads primaryLoads;
+  private final PrimaryPolicy policy;
   private final BitSet urgentPartitionIds = new BitSet();
   private final LongHashSet missingBackupNodeIds = new LongHashSet();
   private final Long2LongHashMap outgoingCopyCounts = new Long2LongHashMap(0);
@@ -51,20 +49,18 @@ final class MigrationPlanner {
       ClusterState state,
       List<Assignment> assignments,
       List<List<Long>> targets,
-      PartitionWeights weights,
+      PrimaryPolicy policy,
       FailureDetector detector,
       ReportIndex reports,
       Map<Long, Long> handoffTimesNs,
-      Predicate<Member> isAvoided,
       PrimaryChanges changes) {
     this.changes = changes;
     limitFactor = Math.ceilDiv(assignments.size(), REFERENCE_PARTITION_COUNT);
-    this.isAvoided = isAvoided;
     this.handoffTimesNs = handoffTimesNs;
     this.state = state;
     this.detector = detector;
     this.reports = reports;
-    primaryLoads = new PrimaryLoads(assignments, weights);
+    this.policy = policy;
     for (int partitionId = 0; partitionId < assignments.size(); partitionId++) {
       Assignment assignment = assignments.get(partitionId);
       ReplicaSet newest = assignment.getNewest();
@@ -168,7 +164,7 @@ final class MigrationPlanner {
     }
     if (next == null && isLeaving(primary)) {
       List<Member> replicas = addBackups(active, List.of(), 0);
-      next = replicas == null ? null : handOverToBackup(partitionId, active, replicas, target);
+      next = replicas == null ? null : handOverToBackup(partitionId, active, replicas);
     }
     if (next == null && lacksBackups) {
       next = addBackups(active, readyLearners, target.size());
@@ -182,8 +178,8 @@ final class MigrationPlanner {
     }
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
     if (!next.getFirst().equals(primary)) {
-      primaryLoads.addRole(next.getFirst().nodeId(), partitionId);
-      Reason reason = isAvoided.test(primary) ? Reason.AVOIDED : Reason.PLACEMENT;
+      Reason reason = policy.getReason(primary);
+      policy.recordMove(partitionId, primary.nodeId(), next.getFirst().nodeId());
       changes.addChange(
           partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
     }
@@ -237,20 +233,15 @@ final class MigrationPlanner {
 
   /**
    * Returns {@code replicas} with a backup first that has caught up, or null if they have none.
-   * That moves no data. The target's primary is preferred, because it saves a second handoff.
+   * That moves no data.
    */
   private @Nullable List<Member> handOverToBackup(
-      int partitionId, ReplicaSet active, List<Member> replicas, List<Member> target) {
+      int partitionId, ReplicaSet active, List<Member> replicas) {
     return replicas.stream()
         .filter(member -> active.hasBackup(member.memberId()) && !isLeaving(member))
         .filter(
             member -> isReady(partitionId, active, member) && !detector.isSlow(member.memberId()))
-        .min(
-            Comparator.comparing(isAvoided::test)
-                .thenComparing(member -> primaryLoads.isCold(member.nodeId()))
-                .thenComparing(member -> !target.contains(member))
-                .thenComparing(member -> !target.getFirst().equals(member))
-                .thenComparingLong(member -> primaryLoads.getLoad(member.nodeId())))
+        .min(policy.compareCandidates(partitionId, true))
         .map(backup -> keepPrimary(backup, replicas))
         .orElse(null);
   }
@@ -266,25 +257,22 @@ final class MigrationPlanner {
       int partitionId, ReplicaSet active, Member primary, List<Member> target) {
     // A leave moves all partitions at once, which a member whose code is cold cannot take.
     List<Member> handedOver =
-        isLeaving(primary) ? handOverToBackup(partitionId, active, target, target) : null;
+        isLeaving(primary) ? handOverToBackup(partitionId, active, target) : null;
     if (handedOver != null) {
       return handedOver;
     }
-    Member successor = target.getFirst();
     if (!target.contains(primary)) {
-      // FailoverPlanner would at once supersede a slow primary that has a faster backup.
-      successor =
-          target.stream()
-              .filter(member -> !detector.isSlow(member.memberId()))
-              .findFirst()
-              .orElse(successor);
+      Member successor = Collections.min(target, policy.compareCandidates(partitionId, false));
       return isReadyForMove(partitionId, active, successor, hasLeavingReplica(active))
           ? keepPrimary(successor, target)
           : null;
     }
-    return isReady(partitionId, active, successor) && !detector.isQuarantined(successor.memberId())
-        ? target
-        : keepPrimary(primary, target);
+    List<Member> candidates =
+        target.stream()
+            .filter(member -> !member.equals(primary) && isReady(partitionId, active, member))
+            .toList();
+    Member successor = policy.findSuccessor(partitionId, primary, candidates);
+    return keepPrimary(successor == null ? primary : successor, target);
   }
 
   /** Returns {@code target} with {@code primary} first, or null if it does not contain it. */
@@ -325,9 +313,9 @@ final class MigrationPlanner {
     Long previousNs = handoffTimesNs.get(successor.memberId());
     boolean isFast =
         reports.isLight(partitionId, active, successor.toReplicaId())
-            || primaryLoads.getInitialCount(successor.nodeId()) >= WARM_ROLE_COUNT
+            || policy.getInitialCount(successor.nodeId()) >= WARM_ROLE_COUNT
             || detector.isSlow(active.primary().memberId());
-    if ((primaryLoads.isCold(successor.nodeId()) && isLoading(successor))
+    if ((policy.getInitialCount(successor.nodeId()) == 0 && isLoading(successor))
         || reports.isCongested(partitionId, active, successor.toReplicaId())
         || (previousNs != null && !(isFast && nowNs - previousNs >= HANDOFF_INTERVAL_NS))) {
       return false;

@@ -3,17 +3,14 @@ package io.stategrid.internal.cluster;
 import io.stategrid.internal.cluster.FailureDetector.TimedReport;
 import io.stategrid.internal.cluster.OwnerLayout.Link;
 import io.stategrid.internal.consensus.Voter;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 
 /**
  * Keeps the target placement, and recomputes it only when its {@link OwnerLayout} changes. Targets
- * thus outlast a failover: an owner that was only paused gets its own partitions back.
+ * thus outlast a failover: an owner that was only paused keeps its replicas.
  */
 final class PlacementTracker {
   private static final long MIN_CUT_DURATION_NS = 1_000_000_000;
@@ -22,12 +19,10 @@ final class PlacementTracker {
   private final int ownersPerHost;
   private final PartitionWeights weights;
 
-  private final PrimaryShifter shifter = new PrimaryShifter();
   private final Map<Link, Long> cutLinkExpiriesNs = new HashMap<>();
 
   private OwnerLayout layout = new OwnerLayout(List.of(), Set.of());
   private List<List<Long>> targets = List.of();
-  private List<List<Long>> balancedTargets = List.of();
   private long layoutChangeNs;
 
   PlacementTracker(int ownersPerHost, PartitionWeights weights) {
@@ -35,18 +30,9 @@ final class PlacementTracker {
     this.ownersPerHost = ownersPerHost;
   }
 
-  /**
-   * Returns the result of {@link TargetPlanner#planTargets}, with the primaries moved off saturated
-   * owners and slow hosts.
-   */
+  /** Returns the result of {@link TargetPlanner#planTargets}. */
   List<List<Long>> getTargets() {
     return targets;
-  }
-
-  /** Returns whether {@code member} is on a slow host, or was recently saturated. */
-  boolean isAvoided(Member member, FailureDetector detector) {
-    return detector.isSlow(member.memberId())
-        || shifter.hasBackoff(member.nodeId(), detector.getTimeNs());
   }
 
   int getHostCount() {
@@ -63,7 +49,6 @@ final class PlacementTracker {
   /** Forces the next update to compute the targets from where the replicas are then. */
   void discardTargets() {
     layout = new OwnerLayout(List.of(), Set.of());
-    balancedTargets = List.of();
     targets = List.of();
   }
 
@@ -78,41 +63,8 @@ final class PlacementTracker {
     if (!newLayout.equals(layout)) {
       layout = newLayout;
       layoutChangeNs = nowNs;
-      balancedTargets = TargetPlanner.planTargets(state, layout, weights);
+      targets = TargetPlanner.planTargets(state, layout, targets, weights);
     }
-    LongPredicate isHealthy =
-        nodeId -> !detector.isSlow(state.getMemberByNodeId(nodeId).memberId());
-    targets =
-        shifter.shiftPrimaries(
-            state, reports, avoidSlowPrimaries(state, isHealthy), isHealthy, nowNs);
-  }
-
-  /**
-   * Puts a replica on a healthy host in front of each target. No data moves for that. A slow
-   * owner's partitions are divided between its backups, because the load of a single one would
-   * double.
-   */
-  private List<List<Long>> avoidSlowPrimaries(ClusterState state, LongPredicate isHealthy) {
-    List<List<Long>> healthyTargets = new ArrayList<>(balancedTargets);
-    Map<Long, Integer> extraCounts = new HashMap<>();
-    for (int partitionId = 0; partitionId < healthyTargets.size(); partitionId++) {
-      List<Long> target = healthyTargets.get(partitionId);
-      if (isHealthy.test(target.getFirst())) {
-        continue;
-      }
-      ReplicaSet newest = state.assignments().get(partitionId).getNewest();
-      long successor =
-          target.stream()
-              .filter(isHealthy::test)
-              .min(
-                  Comparator.comparing(
-                          (Long id) -> newest == null || newest.primary().nodeId() != id)
-                      .thenComparing(id -> extraCounts.getOrDefault(id, 0)))
-              .orElse(target.getFirst());
-      extraCounts.merge(successor, 1, Integer::sum);
-      healthyTargets.set(partitionId, PrimaryShifter.withPrimary(target, successor));
-    }
-    return healthyTargets;
   }
 
   private void detectCutLinks(ClusterState state, FailureDetector detector, ReportIndex reports) {

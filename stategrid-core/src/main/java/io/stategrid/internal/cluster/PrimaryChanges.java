@@ -17,7 +17,7 @@ final class PrimaryChanges {
     STALLED("its takeover makes no progress"),
     ACCEPTED_LOSS("an operator has accepted a loss"),
     LEAVING("it is leaving"),
-    AVOIDED("it is saturated or its host is slow"),
+    SATURATED("it is saturated"),
     PLACEMENT("the primaries are being rebalanced");
 
     private final String description;

@@ -21,6 +21,12 @@ record Report(ReportKind kind, int partitionId, int epoch, long subject, long va
         && subject == otherSubject;
   }
 
+  /** Returns whether a report is a sample for an average, which needs no heartbeat or plan. */
+  static boolean isSample(ReportKind kind, long subject) {
+    return kind == ReportKind.LOAD
+        || (kind == ReportKind.SYMPTOM && subject == Symptom.STALLS.getCode());
+  }
+
   static Report read(WireReader reader, int partitionCount, ReportCache cache) {
     return cache.getReport(
         reader.readChoice(KINDS),

@@ -42,7 +42,7 @@ final class ReportCollector implements ReportSink {
   /** A digest collision only delays a report until the next periodic heartbeat. */
   @Override
   public void addReport(ReportKind kind, int partitionId, int epoch, long subject, long value) {
-    if (kind != ReportKind.LOAD) {
+    if (!Report.isSample(kind, subject)) {
       digest +=
           mixBits(
               mixBits(mixBits(kind.name().hashCode()) + ((long) partitionId << 32) + epoch)

@@ -33,7 +33,7 @@ public enum ReportKind {
   /** By the primary; value = updates per second. */
   LOAD,
   /**
-   * By the primary: its agent has not kept up with its work for some time. Value = the thousandths
+   * By the primary: its agent has left requests waiting for some time. Value = the thousandths
    * of that agent's time that this partition's callers take.
    */
   SATURATED,
@@ -48,5 +48,8 @@ public enum ReportKind {
    * By any member, for partition 0; subject = the code of a {@link Symptom}, value = its value. The
    * epoch is its level, so that a change of that is sent at once.
    */
-  SYMPTOM
+  SYMPTOM,
+
+  /** By the writer of a copy, in epoch 0: no frame of the partition has arrived for seconds. */
+  FRAMES_MISSING
 }

@@ -22,12 +22,28 @@ public enum Symptom {
   /** The age of the oldest unsaved entry. */
   SAVE_DELAY(150, Integer.MAX_VALUE, 10, "its disk delays saves by at least %d ms"),
 
-  /** Cold code and collections cause stalls too, so they must persist for long. */
+  /** Cold code and collections cause stalls too, so {@link StallScores} confirms them. */
   STALLS(
       6,
       Integer.MAX_VALUE,
-      3_000,
-      "it stalls for at least %d%% of the time. Check its CPU load, CPU quota and steal time");
+      0,
+      "it stalls for at least %d%% of the time. Check its CPU load, CPU quota and steal time"),
+
+  /** For how many ms the backups have renewed a primary's lease, but received no pending entry. */
+  COMMIT_STALL(
+      2_000,
+      Integer.MAX_VALUE,
+      60,
+      "one of its primaries has committed nothing for at least %d ms, although its backups answer."
+          + " Check its links for a wrong MTU or a filter"),
+
+  /** The share of the other hosts that receive no frame of one of its primaries. */
+  MISSING_FRAMES(
+      51,
+      Integer.MAX_VALUE,
+      1_000,
+      "%d%% of the other hosts have received no frames of one of its primaries for seconds. Check"
+          + " the links of its relay");
 
   /** The factor by which a slow host exceeds the median of the others. */
   static final int MIN_OUTLIER_RATIO = 3;
@@ -53,7 +69,7 @@ public enum Symptom {
     this.format = format;
   }
 
-  void addReport(ReportSink sink, long value) {
+  public void addReport(ReportSink sink, long value) {
     addReport(sink, value, true);
   }
 
@@ -65,8 +81,14 @@ public enum Symptom {
   public void addReport(ReportSink sink, long value, boolean isHarmful) {
     if (value * MIN_OUTLIER_RATIO >= slowValue) {
       int highLevel = isHarmful ? HARMFUL_LEVEL : 1;
-      sink.addReport(ReportKind.SYMPTOM, 0, isHigh(value) ? highLevel : 0, getCode(), value);
+      int level = isHigh(value) && this != STALLS ? highLevel : 0;
+      sink.addReport(ReportKind.SYMPTOM, 0, level, getCode(), value);
     }
+  }
+
+  /** Returns whether partitions stop at {@code value}, so that no limit may keep the roles there. */
+  boolean stopsUpdates(long value) {
+    return value >= impairedValue || this == COMMIT_STALL || this == MISSING_FRAMES;
   }
 
   boolean isOfLink() {

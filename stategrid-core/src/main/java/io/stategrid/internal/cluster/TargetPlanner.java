@@ -9,9 +9,10 @@ import java.util.Map;
 /**
  * Computes where each partition's replicas should be.
  *
- * <p>Every owner is the primary of the same number of partitions, give or take one. All of an
- * owner's partitions have the same backups: the owners of the next hosts in the ring. A partition
- * changes its primary only for balance, and those whose existing replicas stay in use move first.
+ * <p>Every owner is the home of the same number of partitions, give or take one, and is their first
+ * primary. From then on, {@link PrimaryPolicy} chooses among the replicas. All of an owner's
+ * partitions have the same further replicas: the owners of the next hosts in the ring. A partition
+ * changes its home only for balance, and those whose existing replicas stay in use move first.
  * Among those, the partitions that have lost their owner go to the least loaded ones, the heaviest
  * first, and an owner above its share gives up its lightest.
  */
@@ -28,7 +29,7 @@ final class TargetPlanner {
   private final PartitionWeights weights;
   private boolean hasMoved;
 
-  private TargetPlanner(ClusterState state, List<List<Long>> groups, PartitionWeights weights) {
+  private TargetPlanner(ClusterState state, List<List<Long>> groups, List<List<Long>> previousTargets, PartitionWeights weights) {
     this.groups = groups;
     this.weights = weights;
     loads = new long[groups.size()];
@@ -40,11 +41,9 @@ final class TargetPlanner {
     for (Assignment assignment : state.assignments()) {
       ReplicaSet newest = assignment.getNewest();
       List<ReplicaId> replicas = newest == null ? new ArrayList<>() : newest.getReplicas();
-      groupIndexByPartition[holders.size()] =
-          newest == null
-              ? NO_GROUP
-              : groupIndexByOwner.getOrDefault(newest.primary().nodeId(), NO_GROUP);
-      currentSets.add(replicas.stream().map(ReplicaId::nodeId).toList());
+      List<Long> nodeIds = replicas.stream().map(ReplicaId::nodeId).toList();
+      groupIndexByPartition[holders.size()] = findGroupIndex(nodeIds, previousTargets.isEmpty() ? List.of() : previousTargets.get(holders.size()));
+      currentSets.add(nodeIds);
       replicas.addAll(assignment.learners());
       holders.add(
           replicas.stream()
@@ -56,29 +55,45 @@ final class TargetPlanner {
   }
 
   /**
-   * Returns each partition's node ids, the primary first; or an empty list if {@code layout} has
+   * Returns each partition's node ids, its home first; or an empty list if {@code layout} has
    * too few hosts for the required backups.
    */
   static List<List<Long>> planTargets(
-      ClusterState state, OwnerLayout layout, PartitionWeights weights) {
+      ClusterState state, OwnerLayout layout, List<List<Long>> previousTargets, PartitionWeights weights) {
     int backupCount =
         Availability.getTargetBackupCount(state.requiredBackups(), layout.ownersByHost().size());
     if (backupCount < state.requiredBackups()) {
       return List.of();
     }
     TargetPlanner planner =
-        new TargetPlanner(state, layout.createReplicaGroups(backupCount), weights);
+        new TargetPlanner(state, layout.createReplicaGroups(backupCount), previousTargets, weights);
     planner.balanceCounts(backupCount);
-    if (!planner.hasMoved
-        && layout.cutLinks().isEmpty()
-        && planner.isCurrentBalanced(state, backupCount)) {
-      return planner.currentSets;
-    }
+    boolean keepsReplicas =
+        !planner.hasMoved
+            && layout.cutLinks().isEmpty()
+            && planner.isCurrentBalanced(state, backupCount);
     List<List<Long>> targets = new ArrayList<>();
     for (int groupIndex : planner.groupIndexByPartition) {
-      targets.add(planner.groups.get(groupIndex));
+      List<Long> group = planner.groups.get(groupIndex);
+      if (keepsReplicas) {
+        List<Long> current = new ArrayList<>(planner.currentSets.get(targets.size()));
+        Collections.swap(current, 0, current.indexOf(group.getFirst()));
+        group = current;
+      }
+      targets.add(group);
     }
     return targets;
+  }
+
+  /** A partition keeps its home while that has a replica, wherever its primary role has moved. */
+  private int findGroupIndex(List<Long> nodeIds, List<Long> previousTarget) {
+    if (nodeIds.isEmpty()) {
+      return NO_GROUP;
+    }
+    int primaryIndex = groupIndexByOwner.getOrDefault(nodeIds.getFirst(), NO_GROUP);
+    return previousTarget.isEmpty() || !nodeIds.contains(previousTarget.getFirst())
+        ? primaryIndex
+        : groupIndexByOwner.getOrDefault(previousTarget.getFirst(), primaryIndex);
   }
 
   private void balanceCounts(int backupCount) {

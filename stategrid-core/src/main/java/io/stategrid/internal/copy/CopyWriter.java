@@ -2,6 +2,8 @@ package io.stategrid.internal.copy;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.cluster.ReportKind;
+import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.config.Capacities;
@@ -186,6 +188,15 @@ public final class CopyWriter {
               MemberProblem.Kind.COPY_BEHIND,
               "its copies of %d partitions have been loading, missing changes or without frames from a primary for seconds, first partitionId=%d. Until they catch up, the members that read them forward their reads, and their scans throw and their subscriptions wait."
                   .formatted(partitionIds.length, partitionIds[0])));
+    }
+  }
+
+  /** Reports the partitions whose frames have stopped, so that a mute primary is replaced. */
+  void collectReports(ReportSink sink) {
+    for (int partitionId = 0; partitionId < copies.length; partitionId++) {
+      if (copies[partitionId].getStallMonitor().hasSilentPrimary()) {
+        sink.addReport(ReportKind.FRAMES_MISSING, partitionId, 0, 0, 0);
+      }
     }
   }
 

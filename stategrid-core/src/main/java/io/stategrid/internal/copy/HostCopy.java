@@ -3,6 +3,7 @@ package io.stategrid.internal.copy;
 import io.stategrid.ClusterStatus;
 import io.stategrid.LocalCopy;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.History;
 import io.stategrid.internal.memory.CopyUsage;
@@ -267,6 +268,12 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   public void collectProblems(ClusterStatus status, Consumer<MemberProblem> consumer) {
     if (writer != null && !isStandby()) {
       writer.collectProblems(status, consumer);
+    }
+  }
+
+  public void collectReports(ReportSink sink) {
+    if (writer != null && !isStandby()) {
+      writer.collectReports(sink);
     }
   }
 

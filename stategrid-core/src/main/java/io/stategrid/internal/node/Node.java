@@ -432,6 +432,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   @Override
   public void collectReports(ReportSink sink) {
     partitions.collectReports(sink);
+    hostCopy.collectReports(sink);
   }
 
   /**

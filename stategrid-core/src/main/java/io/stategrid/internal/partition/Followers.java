@@ -198,6 +198,18 @@ final class Followers {
         .toList();
   }
 
+  /**
+   * Returns whether too few backups have received the next entry to commit, although enough of them
+   * have loaded their replicas. A backup's slow disk does not count.
+   */
+  boolean isAwaitingReceipt() {
+    if (set.requiredAcks() == 0 || replicatedIndex >= sentIndex) {
+      return false;
+    }
+    long receivedIndex = getQuorumValue(backup -> backup.receivedIndex);
+    return receivedIndex > 0 && receivedIndex <= replicatedIndex;
+  }
+
   /** Returns whether every follower that answers has saved {@code index}. */
   boolean hasReachedAll(long index) {
     return followers.stream().allMatch(f -> f.savedIndex >= index || isUnreachable(f));

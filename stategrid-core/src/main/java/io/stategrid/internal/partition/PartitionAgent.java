@@ -5,6 +5,7 @@ import io.stategrid.internal.cluster.LoadLevel;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.cluster.SaturationBackoff;
+import io.stategrid.internal.cluster.Symptom;
 import io.stategrid.internal.execution.ProcessorRunner;
 import io.stategrid.internal.execution.RowSource;
 import io.stategrid.internal.listener.ChangeServer;
@@ -132,7 +133,8 @@ public final class PartitionAgent {
     growthGate = new GrowthGate(context);
     requestServer = new RequestServer(services, runner, logMemory, growthGate);
     readServer = new ReadServer(context);
-    saturation = new SaturationMeter(context);
+    releaseDelayPolicy = new ReleaseDelayPolicy(context);
+    saturation = new SaturationMeter(context, releaseDelayPolicy::getLimitNs);
     handoverProgress = new HandoverProgress(context);
     diskHealth = new DiskHealth(partitionCount);
     RequestPrefetcher prefetcher =
@@ -147,7 +149,6 @@ public final class PartitionAgent {
             this::serveCaller,
             (partitionId, nowNs) -> partitions[partitionId].isDeferringCallers(nowNs));
     congestion = new CongestionMonitor(context);
-    releaseDelayPolicy = new ReleaseDelayPolicy(context);
   }
 
   public void onClusterState(ClusterState newState) {
@@ -305,16 +306,23 @@ public final class PartitionAgent {
       diskHealth.observePartition(partition, context.getRunTimeNs());
     }
     diskHealth.collectReports(services.storage().isImpaired(), context.getRunTimeNs(), sink);
+    boolean isLoading = false;
+    long commitStallNs = 0;
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
+      isLoading |= partition.isLearner();
       handoverProgress.announceProgress(partition, Objects.requireNonNull(state));
       Primary primary = partition.getOpenPrimary();
-      if (primary != null && saturation.isSaturated()) {
+      commitStallNs = Math.max(commitStallNs, primary == null ? 0 : primary.measureStallNs());
+      if (primary != null && saturation.hasLastingBacklog()) {
         int partitionId = primary.getReplica().getPartitionId();
         int permille = saturation.getServicePermille(partitionId);
         sink.addReport(ReportKind.SATURATED, partitionId, primary.getEpoch(), 0, permille);
       }
     }
+    Symptom.COMMIT_STALL.addReport(sink, commitStallNs / 1_000_000);
+    // An owner that loads snapshots runs cold code, which says nothing about its host.
+    Symptom.STALLS.addReport(sink, isLoading || !hasAssignment() ? 0 : saturation.getStallPercent());
   }
 
   /** Returns a count that rises while the snapshots progress that a leave may wait for. */

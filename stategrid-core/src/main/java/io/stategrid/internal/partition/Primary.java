@@ -68,6 +68,8 @@ final class Primary implements RowSource {
   private long sampleIndex;
   private long readyIndex;
   private long updatesPerSecond;
+  private long stalledIndex;
+  private long stallStartRunTimeNs;
 
   /** Starts an epoch. Earlier primaries are known to have published {@code publishedIndex}. */
   Primary(PartitionServices services, Replica replica, ReplicaSet set, long publishedIndex) {
@@ -320,6 +322,18 @@ final class Primary implements RowSource {
         && followers.hasReachedAll(lastIndex)) {
       sink.addReport(ReportKind.SEALED, partitionId, set.epoch(), 0, 0);
     }
+  }
+
+  /** Returns for how long the backups have renewed the lease, but not received the next entry. */
+  long measureStallNs() {
+    long nextIndex = followers.getReplicatedIndex() + 1;
+    if (nextIndex != stalledIndex
+        || !hasLease
+        || !followers.isAwaitingReceipt()) {
+      stalledIndex = nextIndex;
+      stallStartRunTimeNs = context.getRunTimeNs();
+    }
+    return context.getRunTimeNs() - stallStartRunTimeNs;
   }
 
   /** Ends the role. The log tail no longer waits for publication. */

@@ -3,10 +3,12 @@ package io.stategrid.internal.partition;
 import io.stategrid.internal.protocol.Counter;
 import io.stategrid.internal.protocol.MemberContext;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * Measures, in fixed windows, whether the agent keeps up with its work, and what each partition
- * costs it.
+ * costs it. It counts only what harms others: requests that wait, which fewer roles would cure, and
+ * stalls that the release delay cannot hide, which they would not.
  *
  * <p>The agent's CPU utilization would not show that. Shorter duty cycles have smaller batches, so
  * a polling agent is over 80% busy at any load.
@@ -24,19 +26,42 @@ final class SaturationMeter {
   /** A longer gap between two duty cycles is a pause, which says nothing about the load. */
   private static final long MAX_COUNTED_GAP_NS = 50_000_000;
 
+  /** A single pause, as for a garbage collection, predicts no further stalls. */
+  private static final long MAX_COUNTED_STALL_NS = 100_000_000;
+
   private static final long MAX_WAKE_UP_DELAY_NS = 500_000;
 
+  /** The share of the time in which a condition holds. */
+  private static final class Share {
+    long durationNs;
+    double last;
+    double smoothed;
+
+    void endWindow(long windowNs) {
+      last = (double) durationNs / windowNs;
+      smoothed += SMOOTHING_FACTOR * (last - smoothed);
+      durationNs = 0;
+    }
+
+    boolean isLasting() {
+      return Math.min(last, smoothed) >= MIN_SATURATED_SHARE;
+    }
+  }
+
   private final MemberContext context;
+  private final LongSupplier releaseDelayLimitNs;
   private final long[] serviceTimesNs;
   private final int[] servicePermilles;
+  private final Share overruns = new Share();
+  private final Share backlogs = new Share();
+  private final Share stalls = new Share();
   private long lastCycleNs;
+  private long cycleServiceNs;
   private long windowAgeNs;
-  private long overrunNs;
-  private double lastShare;
-  private double smoothedShare;
 
-  SaturationMeter(MemberContext context) {
+  SaturationMeter(MemberContext context, LongSupplier releaseDelayLimitNs) {
     this.context = context;
+    this.releaseDelayLimitNs = releaseDelayLimitNs;
     int partitionCount = context.getConfig().getPartitionCount();
     serviceTimesNs = new long[partitionCount];
     servicePermilles = new int[partitionCount];
@@ -46,17 +71,28 @@ final class SaturationMeter {
   /** Records that a caller's message to {@code partitionId} took {@code durationNs} to serve. */
   void recordService(int partitionId, long durationNs) {
     serviceTimesNs[partitionId] += Math.min(durationNs, MAX_COUNTED_GAP_NS);
+    cycleServiceNs += durationNs;
   }
 
   /** Records a tick. It is an overrun if it is late, or leaves messages of callers waiting. */
   void recordCycle(boolean hasBacklog) {
     long nowNs = context.getNowNs() - context.getIdleTimeNs();
-    long tickIntervalNs = context.getRoundIntervalNs(); // A relay ticks once in a round.
-    long gapNs = Math.min(nowNs - lastCycleNs, MAX_COUNTED_GAP_NS);
+    long gapNs = nowNs - lastCycleNs;
     lastCycleNs = nowNs;
-    boolean isLate = gapNs - tickIntervalNs > Math.max(tickIntervalNs / 2, MAX_WAKE_UP_DELAY_NS);
-    overrunNs += hasBacklog || isLate ? gapNs : 0;
-    windowAgeNs += gapNs;
+    long tickIntervalNs = context.getTickIntervalNs();
+    // The other half of the release delay covers the path to the copies.
+    long hiddenGapNs =
+        Math.max(
+            tickIntervalNs + Math.max(tickIntervalNs / 2, MAX_WAKE_UP_DELAY_NS),
+            releaseDelayLimitNs.getAsLong() / 2);
+    long stallNs = Math.clamp(gapNs - cycleServiceNs - hiddenGapNs, 0, MAX_COUNTED_STALL_NS);
+    long countedNs = Math.min(gapNs, MAX_COUNTED_GAP_NS);
+    boolean isLate = gapNs > hiddenGapNs;
+    overruns.durationNs += hasBacklog || isLate ? countedNs : 0;
+    backlogs.durationNs += hasBacklog || (isLate && 2 * cycleServiceNs > gapNs) ? countedNs : 0;
+    stalls.durationNs += stallNs;
+    windowAgeNs += Math.max(countedNs, stallNs == 0 ? 0 : hiddenGapNs + stallNs);
+    cycleServiceNs = 0;
     if (windowAgeNs >= WINDOW_NS) {
       endWindow();
     }
@@ -64,13 +100,23 @@ final class SaturationMeter {
 
   /** Returns whether overruns have been frequent for some time, and still are. */
   boolean isSaturated() {
-    return Math.min(lastShare, smoothedShare) >= MIN_SATURATED_SHARE;
+    return overruns.isLasting();
+  }
+
+  /** Returns whether the agent is saturated by its callers. */
+  boolean hasLastingBacklog() {
+    return backlogs.isLasting();
   }
 
   /** Returns whether the agent is saturated, or close to it. */
   boolean isBusy() {
-    return Math.max(lastShare, smoothedShare) >= MIN_BUSY_SHARE
-        || overrunNs >= MIN_BUSY_SHARE * WINDOW_NS;
+    return Math.max(overruns.last, overruns.smoothed) >= MIN_BUSY_SHARE
+        || overruns.durationNs >= MIN_BUSY_SHARE * WINDOW_NS;
+  }
+
+  /** Returns the share of the last window in which closed timestamps would have been overdue. */
+  int getStallPercent() {
+    return (int) (100 * stalls.last);
   }
 
   /** Returns the thousandths of the last window that went to the callers of {@code partitionId}. */
@@ -79,8 +125,9 @@ final class SaturationMeter {
   }
 
   private void endWindow() {
-    lastShare = (double) overrunNs / windowAgeNs;
-    smoothedShare += SMOOTHING_FACTOR * (lastShare - smoothedShare);
+    overruns.endWindow(windowAgeNs);
+    backlogs.endWindow(windowAgeNs);
+    stalls.endWindow(windowAgeNs);
     if (isSaturated()) {
       context.increment(Counter.SATURATED_WINDOWS);
     }
@@ -89,6 +136,5 @@ final class SaturationMeter {
     }
     Arrays.fill(serviceTimesNs, 0);
     windowAgeNs = 0;
-    overrunNs = 0;
   }
 }

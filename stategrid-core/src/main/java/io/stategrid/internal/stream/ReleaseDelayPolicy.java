@@ -66,6 +66,11 @@ public final class ReleaseDelayPolicy {
     return delayNs;
   }
 
+  /** Returns the longest delay that {@link #getDelayNs} can reach. */
+  public long getLimitNs() {
+    return isAdaptive ? getMaxDelayNs() : delayNs;
+  }
+
   private long getMaxDelayNs() {
     long maxDelayNs =
         Math.clamp(

@@ -59,7 +59,7 @@ final class FailoverTest {
   }
 
   @Test
-  void pausedPrimaryIsReplacedAndGetsItsPartitionsBack() {
+  void pausedPrimaryIsReplacedAndGetsItsPartitionsBackAfterOneSecondForEachHost() {
     FakeCluster cluster = FakeCluster.startCluster(6, 1);
     List<ReplicaId> primaries = cluster.getNewestSets().stream().map(ReplicaSet::primary).toList();
     Node faultyNode = findOtherThanCoordinator(cluster);
@@ -67,7 +67,9 @@ final class FailoverTest {
     cluster.waitUntil(cluster::isServing, 100);
     assertEquals(0, cluster.countPrimaries(faultyNode));
 
-    cluster.waitUntilStable();
+    cluster.runFor(5_000);
+    assertEquals(0, cluster.countPrimaries(faultyNode));
+    cluster.runFor(3_000);
     assertEquals(primaries, cluster.getNewestSets().stream().map(ReplicaSet::primary).toList());
   }
 

@@ -45,7 +45,7 @@ final class JoinTest {
 
     cluster.isCut = (_, _) -> false;
     cluster.waitUntilStable();
-    assertEquals(8, cluster.countPrimaries(creator));
+    cluster.waitUntil(() -> cluster.countPrimaries(creator) == 8, 4_000);
   }
 
   @Test

@@ -85,7 +85,7 @@ final class TargetPlannerTest {
 
   private static List<List<Long>> planTargets(ClusterState state, OwnerLayout layout) {
     return TargetPlanner.planTargets(
-        state, layout, new PartitionWeights(state.assignments().size()));
+        state, layout, List.of(), new PartitionWeights(state.assignments().size()));
   }
 
   private static OwnerLayout createLayout(int hostCount, Set<Link> cutLinks) {

@@ -9,14 +9,14 @@ import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.TestContexts;
 import org.junit.jupiter.api.Test;
 
-/** The tick is 1 ms, and a window 250 ms. */
+/** The tick is 1 ms, the longest release delay 20 ms, and a window 250 ms. */
 final class SaturationMeterTest {
   private static final long TICK_NS = 1_000_000;
 
   private long nowNs;
   private final MemberContext context =
       TestContexts.createContext(GridConfig.builder(), () -> nowNs);
-  private final SaturationMeter meter = new SaturationMeter(context);
+  private final SaturationMeter meter = new SaturationMeter(context, () -> 20 * TICK_NS);
 
   @Test
   void backlogSaturatesInThirdWindowAndLeavesAgentBusyAfterItEnds() {
@@ -37,12 +37,25 @@ final class SaturationMeterTest {
   }
 
   @Test
-  void lateTicksSaturateOnlyBeyondTheWakeUpDelay() {
-    runCycles(2_000, 1_500_000, false);
+  void lateTicksCountOnlyBeyondHalfOfTheReleaseDelay() {
+    runCycles(2_000, 10 * TICK_NS, false);
     assertFalse(meter.isBusy());
+    assertEquals(0, meter.getStallPercent());
 
-    runCycles(2_000, 1_600_000, false);
+    runCycles(2_000, 25 * TICK_NS, false);
     assertTrue(meter.isSaturated());
+    assertFalse(meter.hasLastingBacklog());
+    assertEquals(60, meter.getStallPercent());
+  }
+
+  @Test
+  void longCallsAreABacklogAndNoStall() {
+    for (int index = 0; index < 100; index++) {
+      meter.recordService(3, 24 * TICK_NS);
+      runCycles(1, 25 * TICK_NS, false);
+    }
+    assertTrue(meter.hasLastingBacklog());
+    assertEquals(0, meter.getStallPercent());
   }
 
   @Test

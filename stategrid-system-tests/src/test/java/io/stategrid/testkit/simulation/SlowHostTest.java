@@ -160,7 +160,7 @@ class SlowHostTest {
     try (CounterCluster grid = startCluster()) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
       List<Long> primaryIds = listPrimaryIds(all.getFirst());
-      all.forEach(process -> process.setCycleDelayNs(4_000_000));
+      all.forEach(process -> process.setCycleDelayNs(13_000_000));
 
       injectStalls(grid, all.subList(0, stallingCount));
 

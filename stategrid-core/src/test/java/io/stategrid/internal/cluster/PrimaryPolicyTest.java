@@ -10,11 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Four owners have six partitions each, at 1,000 updates/s. Durations are in simulated time. */
-final class PrimaryShifterTest {
+final class PrimaryPolicyTest {
   private final FakeCluster cluster = FakeCluster.startCluster(4, 2);
   private final Node owner = cluster.getPrimary(5);
 
@@ -41,9 +39,6 @@ final class PrimaryShifterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 246: an idle owner counts as loaded during the backoff of an earlier saturation",
-      withExceptions = AssertionFailedError.class)
   void relievesSaturatedOwnerSoonAfterBriefSaturationOfTheOthers() {
     cluster.processes.forEach(process -> process.capacity = 3_500);
     cluster.runFor(1_000);
@@ -123,11 +118,16 @@ final class PrimaryShifterTest {
   }
 
   @Test
-  void onlyLightOwnerOfFourReceivesNoPrimary() {
+  void onlyLightOwnerOfFourRelievesTheOthersUpToItsCapacity() {
     cluster.processes.forEach(process -> process.capacity = 500);
-    owner.capacity = 100_000;
+    owner.capacity = 10_000;
+    cluster.runFor(10_000);
+    long primaryCount = cluster.countPrimaries(owner);
+    assertTrue(primaryCount == 9 || primaryCount == 10, "primaryCount=" + primaryCount);
 
-    assertEquals(6, measurePeakPrimaryCount(10_000));
+    List<ReplicaSet> settledSets = cluster.getNewestSets();
+    cluster.runFor(30_000);
+    assertEquals(settledSets, cluster.getNewestSets());
   }
 
   @Test

@@ -102,7 +102,7 @@ final class Discovery {
       } else if (leader != null && message.type() == MessageType.HEARTBEAT) {
         channel.send(leader.address(), MessageType.FORWARDED_HEARTBEAT, heartbeat::write);
       }
-      heartbeats.observeVersion(heartbeat.version());
+      heartbeats.observeReportedVersion(heartbeat.version(), nowNs);
       // A moved directory follows no process that it has not been led to by its seeds.
       boolean isWithheld = register.getAccepted() != null && !heartbeats.hasState();
       if (!isWithheld && heartbeat.version() > register.getCommittedVersion()) {

@@ -69,6 +69,10 @@ final class HeartbeatSender {
   /** The latest state that was received but not adopted. It only names the voters in messages. */
   private @Nullable Proposal latestReceived;
 
+  /** A version whose broadcast is expected, and when this member asks for it instead. */
+  private long awaitedVersion;
+
+  private long awaitedVersionDeadlineNs;
   private boolean isConfirmed;
   private boolean wasAnswered;
   private int flags;
@@ -265,9 +269,24 @@ final class HeartbeatSender {
     if (isAwaitingCoordinator()) {
       return;
     }
-    highestSeenVersion = Math.max(highestSeenVersion, version);
     if (version > committedVersion) {
-      nextSendNs = Math.min(nextSendNs, lastSendNs + MIN_GAP_NS);
+      long gapNs = version > highestSeenVersion || !isAdmitted() ? MIN_GAP_NS : RETRY_INTERVAL_NS;
+      nextSendNs = Math.min(nextSendNs, lastSendNs + gapNs);
+    }
+    highestSeenVersion = Math.max(highestSeenVersion, version);
+  }
+
+  /**
+   * Records the version in a heartbeat or its reply. Those travel directly, and so overtake the
+   * broadcast of that state, which takes longer in a larger cluster.
+   */
+  void observeReportedVersion(long version, long nowNs) {
+    long delayNs = (getIntervalNs() - Heartbeat.getIntervalNs(0)) / 2;
+    if (delayNs == 0 || version <= committedVersion || !isAdmitted()) {
+      observeVersion(version);
+    } else if (awaitedVersion <= committedVersion) {
+      awaitedVersion = version;
+      awaitedVersionDeadlineNs = nowNs + delayNs;
     }
   }
 
@@ -310,7 +329,7 @@ final class HeartbeatSender {
         sendUrgently();
       }
     }
-    observeVersion(reply.version());
+    observeReportedVersion(reply.version(), nowNs);
     Voter leader = reply.coordinator();
     if (leader == null
         || leader.nodeId() == self.nodeId()
@@ -331,6 +350,9 @@ final class HeartbeatSender {
       if (collector.pollChange()) {
         sendUrgently();
       }
+    }
+    if (awaitedVersion > highestSeenVersion && nowNs >= awaitedVersionDeadlineNs) {
+      observeVersion(awaitedVersion);
     }
     if (nowNs < nextSendNs) {
       return;

@@ -83,6 +83,11 @@ final class HostHealth {
     return member == null ? 0 : stallScores.getStallPercent(member.hostName());
   }
 
+  /** Returns whether the host of {@code member} stalls more than usual now, for however long. */
+  boolean isStalling(Member member) {
+    return stallScores.isStalling(member.hostName());
+  }
+
   boolean isImpaired(long memberId) {
     SlowHost verdict = findVerdict(memberId);
     return verdict != null && verdict.isImpaired();

@@ -36,6 +36,9 @@ final class PrimaryPolicy {
   /** An idle owner wastes one share of the cluster, so its gain falls as the cluster grows. */
   private static final double BALANCE_DELAY_PER_HOST_S = 1;
 
+  /** Beyond this size, the cost of a move grows too: every process handles two cluster states. */
+  private static final double SMALL_CLUSTER_HOST_COUNT = 10;
+
   /** The score that a candidate loses per second, for each percent by which it stalls more. */
   private static final double SCORE_PER_STALL_PERCENT = 0.02;
 
@@ -97,6 +100,7 @@ final class PrimaryPolicy {
   Comparator<Member> compareCandidates(int partitionId, boolean isSudden) {
     return Comparator.comparing((Member member) -> detector.isSlow(member.memberId()))
         .thenComparing(member -> detector.isQuarantined(member.memberId()))
+        .thenComparing(detector.getHostHealth()::isStalling)
         .thenComparing(member -> !loads.hasRoom(member.nodeId(), partitionId))
         .thenComparing(member -> isSudden && loads.getInitialCount(member.nodeId()) == 0)
         .thenComparing(member -> !isHome(partitionId, member.nodeId()))
@@ -191,7 +195,7 @@ final class PrimaryPolicy {
     List<Long> target = targets.get(partitionId);
     gains.byNodeId().keySet().retainAll(target);
     double reliefRate = computeReliefRate(partitionId, set, reports);
-    double balanceRate = 1 / (BALANCE_DELAY_PER_HOST_S * hostCount);
+    double balanceRate = 1 / (BALANCE_DELAY_PER_HOST_S * hostCount * Math.max(1, hostCount / SMALL_CLUSTER_HOST_COUNT));
     for (long nodeId : target) {
       if (nodeId == primaryId) {
         continue;

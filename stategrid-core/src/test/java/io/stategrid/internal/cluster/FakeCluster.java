@@ -147,10 +147,12 @@ final class FakeCluster {
   double lossRate;
   long receiveBufferLength = Long.MAX_VALUE;
   boolean isBroadcastLost;
+  int broadcastDelayMs;
   boolean hasForgedStates;
   int nowMs;
   private final Map<Long, Node> runningByMemberId = new HashMap<>();
   private final TreeMap<Long, ClusterState> states = new TreeMap<>();
+  private final Map<Integer, List<Runnable>> broadcastsByTimeMs = new HashMap<>();
   private final Map<Long, String> lastHostNames = new HashMap<>();
 
   /** Creates the processes without starting them. The first ones of up to 3 hosts are the seeds. */
@@ -303,6 +305,8 @@ final class FakeCluster {
   void runFor(int durationMs) {
     for (int endMs = nowMs + durationMs; nowMs < endMs; ) {
       nowMs++;
+      Objects.requireNonNullElse(broadcastsByTimeMs.remove(nowMs), List.<Runnable>of())
+.forEach(Runnable::run);
       for (Node process : processes) {
         if (process.isScheduled()) {
           process.activeMs++;
@@ -323,6 +327,16 @@ final class FakeCluster {
 
   boolean canSend(Node source, Node receiver) {
     return source.equals(receiver) || !isCut.test(source, receiver);
+  }
+
+  void deliverBroadcast(InetSocketAddress address, Datagram datagram) {
+    if (broadcastDelayMs == 0) {
+      deliver(address, datagram);
+    } else {
+      broadcastsByTimeMs
+          .computeIfAbsent(nowMs + broadcastDelayMs, _ -> new ArrayList<>())
+          .add(() -> deliver(address, datagram));
+    }
   }
 
   void deliver(InetSocketAddress address, Datagram datagram) {

@@ -67,7 +67,7 @@ final class FakeTransport implements Transport {
     packetCount++;
     Datagram datagram = createDatagram(buffer, offset, length);
     if (!cluster.isBroadcastLost) {
-      peers.forEach(peer -> cluster.deliver(peer.address(), datagram));
+      peers.forEach(peer -> cluster.deliverBroadcast(peer.address(), datagram));
     }
   }
 

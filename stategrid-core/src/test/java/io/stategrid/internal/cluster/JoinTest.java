@@ -9,7 +9,9 @@ import io.stategrid.GridConfig;
 import io.stategrid.internal.cluster.FakeCluster.Node;
 import io.stategrid.internal.cluster.FakeTransport.Datagram;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,26 @@ final class JoinTest {
         "simulated hostCount=%d: startMs=%d packetsPerSecond=%d outageMs=%d%n",
         hostCount, startMs, packetCount, outageMs);
     assertTrue(packetCount < 3_500, "packetCount=" + packetCount);
+  }
+
+  @Test
+  void largeClusterAwaitsBroadcastThatHeartbeatRepliesOvertake() {
+    FakeCluster cluster = FakeCluster.startCluster(60, 4);
+    cluster.broadcastDelayMs = 40;
+    long initialCount = countStateRepairs(cluster);
+
+    cluster.getPrimary(0).pauseEndMs = cluster.nowMs + 150;
+    cluster.waitUntilStable();
+
+    long repairCount = countStateRepairs(cluster) - initialCount;
+    assertTrue(repairCount < 20, "repairCount=" + repairCount);
+  }
+
+  private static long countStateRepairs(FakeCluster cluster) {
+    Map<String, Long> totals = new HashMap<>();
+    cluster.processes.forEach(process ->
+        process.agent.collectCounters((name, count) -> totals.merge(name, count, Long::sum)));
+    return totals.get("cluster_state_repairs");
   }
 
   @Test

@@ -71,7 +71,7 @@ final class ClusterPlanner {
     this.initialHostCount = initialHostCount;
     weights = new PartitionWeights(partitionCount);
     placement = new PlacementTracker(ownersPerHost, weights);
-    policy = new PrimaryPolicy(partitionCount, detector, weights);
+    policy = new PrimaryPolicy(detector, weights);
     newestEpochs = new int[partitionCount];
     newestEpochTimesNs = new long[partitionCount];
   }
@@ -107,7 +107,7 @@ final class ClusterPlanner {
     ReportIndex reports = new ReportIndex(state, detector);
     weights.updateRates(state, reports, nowNs);
     placement.updateTargets(state, voters, detector, reports);
-    policy.updateScores(state, reports, placement.getTargets(), placement.getHostCount());
+    policy.updateLoads(state, reports, placement.getTargets(), placement.getHostCount());
     PrimaryChanges changes = new PrimaryChanges(state);
     FailoverPlanner failover =
         new FailoverPlanner(state, detector, reports, placement.getTargets(), policy, changes);

@@ -295,7 +295,7 @@ final class FailoverPlanner {
     Assignment repaired =
         proposeSet(partitionId, assignment, newest, replicas, excluded, acceptLoss);
     if (repaired != null) {
-      policy.recordMove(partitionId, newest.primary().nodeId(), replicas.getFirst().nodeId());
+      policy.recordMove(partitionId, newest.primary().memberId(), replicas.getFirst(), reason);
       changes.addChange(partitionId, newest, replicas.getFirst(), reason);
     }
     return repaired;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,11 +77,6 @@ final class HostHealth {
   /** Returns whether the next plan should follow soon, because a host may be found slow. */
   boolean isAwaitingConfirmation() {
     return isAwaitingConfirmation;
-  }
-
-  /** Returns the share of the recent time in which the host of {@code member} has stalled. */
-  long getStallPercent(@Nullable Member member) {
-    return member == null ? 0 : stallScores.getStallPercent(member.hostName());
   }
 
   /** Returns whether the host of {@code member} stalls more than usual now, for however long. */
@@ -220,8 +216,8 @@ final class HostHealth {
         recordSymptom(hostName, symptom, sample);
       } else if (durationNs < symptom.confirmationDelayNs) {
         isAwaitingConfirmation |= durationNs >= 0;
-      } else if ((outliers.size() <= maxCount && tryMakeRoom(maxCount, outliers.keySet()))
-          || symptom.stopsUpdates(sample.value())) {
+      } else if (symptom.stopsPartitions()
+          || (outliers.size() <= maxCount && tryMakeRoom(symptom, maxCount, outliers.keySet()))) {
         recordSymptom(hostName, symptom, sample);
       }
     });
@@ -232,13 +228,18 @@ final class HostHealth {
     return samples.stream().mapToLong(Sample::value).sorted().toArray()[(samples.size() - 1) / 2];
   }
 
-  /** A host that is slow now takes precedence over one that has lately had no symptom. */
-  private boolean tryMakeRoom(int maxCount, Collection<String> outlierNames) {
-    int excessCount = listSlowHosts().size() + 1 - maxCount;
+  /**
+   * A host that is slow now takes precedence over one that has lately had no symptom. A bad link
+   * can stop partitions, so no milder verdict takes its room.
+   */
+  private boolean tryMakeRoom(Symptom symptom, int maxCount, Collection<String> outlierNames) {
+    Predicate<SlowHost> takesRoom = verdict -> verdict.symptom().isOfLink() || !symptom.isOfLink();
+    long excessCount = listSlowHosts().stream().filter(takesRoom).count() + 1 - maxCount;
     for (Map.Entry<String, History> entry : historiesByHostName.entrySet()) {
       History history = entry.getValue();
       if (excessCount > 0
           && history.verdict != null
+          && takesRoom.test(history.verdict)
           && history.symptomTimeNs < nowNs - IMPAIRMENT_DELAY_NS
           && !outlierNames.contains(entry.getKey())) {
         history.verdict = null;

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -178,10 +179,10 @@ final class MigrationPlanner {
     }
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
     if (!next.getFirst().equals(primary)) {
-      Reason reason = policy.getReason(primary);
-      policy.recordMove(partitionId, primary.nodeId(), next.getFirst().nodeId());
-      changes.addChange(
-          partitionId, active, next.getFirst(), isLeaving(primary) ? Reason.LEAVING : reason);
+      Reason gain = policy.findGain(partitionId, primary, next.getFirst());
+      Reason reason = isLeaving(primary) ? Reason.LEAVING : Objects.requireNonNullElse(gain, Reason.PLACEMENT);
+      policy.recordMove(partitionId, primary.memberId(), next.getFirst(), reason);
+      changes.addChange(partitionId, active, next.getFirst(), reason);
     }
     ReplicaSet set =
         ReplicaSet.create(
@@ -267,12 +268,13 @@ final class MigrationPlanner {
           ? keepPrimary(successor, target)
           : null;
     }
-    List<Member> candidates =
+    Member successor =
         target.stream()
-            .filter(member -> !member.equals(primary) && isReady(partitionId, active, member))
-            .toList();
-    Member successor = policy.findSuccessor(partitionId, primary, candidates);
-    return keepPrimary(successor == null ? primary : successor, target);
+            .filter(member -> !member.equals(primary) && policy.findGain(partitionId, primary, member) != null)
+            .filter(member -> isReady(partitionId, active, member))
+            .min(policy.compareCandidates(partitionId, false))
+            .orElse(primary);
+    return keepPrimary(successor, target);
   }
 
   /** Returns {@code target} with {@code primary} first, or null if it does not contain it. */
@@ -313,9 +315,9 @@ final class MigrationPlanner {
     Long previousNs = handoffTimesNs.get(successor.memberId());
     boolean isFast =
         reports.isLight(partitionId, active, successor.toReplicaId())
-            || policy.getInitialCount(successor.nodeId()) >= WARM_ROLE_COUNT
+            || policy.countRoles(successor) >= WARM_ROLE_COUNT
             || detector.isSlow(active.primary().memberId());
-    if ((policy.getInitialCount(successor.nodeId()) == 0 && isLoading(successor))
+    if ((policy.countRoles(successor) == 0 && isLoading(successor))
         || reports.isCongested(partitionId, active, successor.toReplicaId())
         || (previousNs != null && !(isFast && nowNs - previousNs >= HANDOFF_INTERVAL_NS))) {
       return false;

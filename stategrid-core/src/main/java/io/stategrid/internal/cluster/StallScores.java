@@ -25,7 +25,6 @@ final class StallScores {
   private static final double REFERENCE_HOST_COUNT = 10;
 
   private static final class Host {
-    long stallPercent;
     double excessPercent;
     double score;
   }
@@ -50,7 +49,6 @@ final class StallScores {
       Host host = hostsByName.computeIfAbsent(hostName, _ -> new Host());
       host.score =
           Math.clamp(host.score + host.excessPercent * elapsedSeconds, 0, sizeFactor * MAX_SCORE);
-      host.stallPercent = percent;
       host.excessPercent =
           Math.min(
               percent - usualPercent, hasSpareCapacity ? MAX_COUNTED_PERCENT : -TOLERATED_PERCENT);
@@ -67,10 +65,5 @@ final class StallScores {
   boolean isStarved(String hostName) {
     Host host = hostsByName.get(hostName);
     return host != null && host.score >= sizeFactor * MAX_SCORE;
-  }
-
-  long getStallPercent(String hostName) {
-    Host host = hostsByName.get(hostName);
-    return host == null ? 0 : host.stallPercent;
   }
 }

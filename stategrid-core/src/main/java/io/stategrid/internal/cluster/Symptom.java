@@ -86,9 +86,9 @@ public enum Symptom {
     }
   }
 
-  /** Returns whether partitions stop at {@code value}, so that no limit may keep the roles there. */
-  boolean stopsUpdates(long value) {
-    return value >= impairedValue || this == COMMIT_STALL || this == MISSING_FRAMES;
+  /** Returns whether it proves that partitions do not serve, so that any other host is better. */
+  boolean stopsPartitions() {
+    return this == COMMIT_STALL || this == MISSING_FRAMES;
   }
 
   boolean isOfLink() {

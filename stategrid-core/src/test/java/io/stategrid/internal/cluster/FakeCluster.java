@@ -58,6 +58,9 @@ final class FakeCluster {
     /** The sum of its primaries' loads above which this process is saturated. */
     int capacity = Integer.MAX_VALUE;
 
+    /** The member whose frames this process reports as missing. */
+    long silentMemberId;
+
     boolean isBusy;
     boolean isCongested;
 

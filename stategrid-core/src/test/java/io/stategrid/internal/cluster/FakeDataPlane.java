@@ -102,6 +102,9 @@ final class FakeDataPlane implements DataPlane {
           && state.assignments().get(partitionId).hasNode(process.nodeId)) {
         sink.addReport(ReportKind.LOG_END, partitionId, active.epoch(), 1, 0);
       }
+      if (active != null && active.primary().memberId() == process.silentMemberId) {
+        sink.addReport(ReportKind.FRAMES_MISSING, partitionId, 0, 0, 0);
+      }
     }
     if (process.hasLateSaves) {
       Symptom.SAVE_DELAY.addReport(sink, 400);

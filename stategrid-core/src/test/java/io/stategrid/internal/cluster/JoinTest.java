@@ -47,7 +47,7 @@ final class JoinTest {
 
     cluster.isCut = (_, _) -> false;
     cluster.waitUntilStable();
-    cluster.waitUntil(() -> cluster.countPrimaries(creator) == 8, 4_000);
+    assertEquals(8, cluster.countPrimaries(creator));
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.MemberProblem;
 import io.stategrid.internal.cluster.FakeCluster.Node;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,20 @@ final class SlowHostsTest {
     setSlow(second, true);
     cluster.runFor(20_000);
     assertEquals(shiftedSets, cluster.getNewestSets());
+  }
+
+  @Test
+  void primaryIsReplacedOnlyIfMostHostsLackItsFrames() {
+    second.silentMemberId = first.memberId;
+    cluster.runFor(5_000);
+    assertEquals(6, cluster.countPrimaries(first));
+
+    cluster.processes.get(1).silentMemberId = first.memberId;
+    cluster.waitUntil(() -> cluster.countPrimaries(first) == 0, 1_500);
+    cluster.waitUntil(cluster::isServing, 100);
+    List<MemberProblem> problems = new ArrayList<>();
+    first.agent.collectProblems(problems::add);
+    assertTrue(problems.getFirst().message().contains("66% of the other hosts"), problems::toString);
   }
 
   private void setSlow(Node process, boolean isSlow) {

@@ -25,9 +25,6 @@ class OpenOutagesTest {
   private Consumer<GridConfig.Builder> configurer = _ -> {};
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 247: a relay that receives but cannot send stays the relay",
-      withExceptions = AssertionFailedError.class)
   void ownerServesBesideRelayThatCannotSend() {
     configurer = config -> config.setFanOut(FanOut.TWO_HOP).setPartitionCount(8);
     try (CounterCluster grid = createCluster(4)) {
@@ -77,9 +74,6 @@ class OpenOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 252: five hosts have room for one verdict, which a slow disk keeps",
-      withExceptions = AssertionFailedError.class)
   void primariesLeaveBrokenLinkBesideSlowDisk() {
     configurer = config -> config.setPartitionCount(10);
     try (CounterCluster grid = createCluster(5)) {

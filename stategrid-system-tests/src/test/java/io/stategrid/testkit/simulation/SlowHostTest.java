@@ -136,6 +136,26 @@ class SlowHostTest {
     }
   }
 
+  /** The filter passes lease renewals and the probes of the links, so only the entry is lost. */
+  @Test
+  void primaryThatCommitsNothingIsReplaced() {
+    try (CounterCluster grid = startCluster()) {
+      SimulatedProcess stalled = grid.getPrimary();
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      grid.cluster
+          .getNetwork()
+          .dropPackets(packet ->
+              packet.source().equals(stalled) && packet.length() > 700 && packet.length() < 1_400);
+      grid.submitWrite(caller, 2, new CounterCluster.Counter(0, "x".repeat(800)));
+
+      grid.cluster.runUntil(() -> !grid.getPrimary().equals(stalled), Duration.ofSeconds(3));
+
+      grid.assertIncrementReturns(caller, 1);
+      String verdict = listVerdicts(stalled).getFirst();
+      assertTrue(verdict.contains("has committed nothing"), verdict);
+    }
+  }
+
   @Test
   void stallingHostDividesItsPrimariesBetweenItsBackups() {
     try (CounterCluster grid = startCluster()) {

@@ -88,7 +88,7 @@ alternately. All held 400,000 updates/s.
 | --- | --- |
 | `medium-burst.yaml`, one run: 10 times the rate for 100 ms, twice | Every update was acknowledged. No failover, and 2 handoffs. The bursts' update p99 was 654 and 413 ms. |
 | `medium-overload.yaml`: 15 times the rate for 15 s | 1.35M updates/s (1.08-1.36M) and 98.3% (98.3-98.8) local reads. No failover, and 8 to 14 handoffs. Memory stayed at 20 GiB. |
-| `medium.yaml` while a real-time thread takes a quarter of one owner's core, at commit `94ab369` | Every update was acknowledged. Update p99 was 329 ms (49-642) in the first 10 s, while [its partitions moved](../../docs/internals/cluster.md#saturated-owners), and 6.2 ms (5.3-6.4) in the next 20 s, with 98.2% (98.1-99.0) local reads. |
+| `medium.yaml` while a real-time thread takes a quarter of one owner's core, at commit `94ab369` | Every update was acknowledged. Update p99 was 329 ms (49-642) in the first 10 s, while [its partitions moved](../../docs/internals/cluster.md#placement), and 6.2 ms (5.3-6.4) in the next 20 s, with 98.2% (98.1-99.0) local reads. |
 
 In the overload, 80 to 85% of the marks were refused or dropped. All fills were acknowledged, at a p50 of 0.3 to 0.4 s and a
 p99 of 4 to 7 s. That tail is the backlog of the first second, which is still treated as a burst.
@@ -204,7 +204,7 @@ members, whose maintenance allocates 0.9 MB/s without any update.
 ## 240 processes on one machine
 
 `./stategrid run scenarios/full.yaml -o out --set durability=process_crash --load-factor F` needs about 112 GiB and five minutes. These runs precede the
-[relief of saturated owners](../../docs/internals/cluster.md#saturated-owners). They used
+[relief of saturated owners](../../docs/internals/cluster.md#placement). They used
 `tick_interval=12ms`. No completed run had a violation. **The highest load with over 99% local
 reads was a quarter**, in one run while the machine was fast. **The full load does not run**: it had 17% local reads or fewer,
 until the kernel killed a worker for lack of memory.

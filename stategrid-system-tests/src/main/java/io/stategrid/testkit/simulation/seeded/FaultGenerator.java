@@ -293,8 +293,8 @@ final class FaultGenerator implements ProcessListener {
       case ERASED_HOSTS -> eraseOtherHosts();
       case SLOW_AGENT -> {
         SimulatedProcess primary = Objects.requireNonNull(cluster.findPrimary(0));
-        primary.setCycleDelayNs(10 * MILLISECOND_NS);
-        context.scheduler.runFor(1_500 * MILLISECOND_NS);
+        primary.setCycleDelayNs(25 * MILLISECOND_NS);
+        context.scheduler.runFor(3_000 * MILLISECOND_NS);
         primary.setCycleDelayNs(0);
       }
       case BLOCKED_CALL -> owners.blockNextCall(1_000 * MILLISECOND_NS);

@@ -79,7 +79,7 @@ final class SaturationMeter {
     long nowNs = context.getNowNs() - context.getIdleTimeNs();
     long gapNs = nowNs - lastCycleNs;
     lastCycleNs = nowNs;
-    long tickIntervalNs = context.getTickIntervalNs();
+    long tickIntervalNs = context.getRoundIntervalNs(); // A relay ticks once in a round.
     // The other half of the release delay covers the path to the copies.
     long hiddenGapNs =
         Math.max(

@@ -28,6 +28,9 @@ final class CopyDirectory {
 
   private static final long MAX_DISCOVERY_INTERVAL_NS = 1_000_000_000;
 
+  /** If the standby is silent too, the host is probably starved, and an import makes that worse. */
+  private static final long MIN_STANDBY_TIMEOUT_NS = 1_000_000_000;
+
   private static final long KEY_MASK = 0xffff_0000_0000_0000L;
 
   private final MemberContext context;
@@ -134,7 +137,8 @@ final class CopyDirectory {
     for (int i = 0; i < copies.size(); i++) {
       KnownCopy known = copies.get(i);
       known.refresh(context.getNowNs(), elapsedNs);
-      if (known.checkExpiry(writerTimeout.getTimeoutNs()) && !known.isStandby()) {
+      long timeoutNs = Math.max(writerTimeout.getTimeoutNs(), known.isStandby() ? MIN_STANDBY_TIMEOUT_NS : 0);
+      if (known.checkExpiry(timeoutNs) && !known.isStandby()) {
         writerTimeout.recordExpiry();
       }
       if (!known.isTrusted && !known.hasEnded() && state != null) {
@@ -273,6 +277,16 @@ final class CopyDirectory {
       }
     }
     return highest;
+  }
+
+  /** Returns whether {@code writerId} has a copy that has not ended, however long it has paused. */
+  boolean hasCopyOf(long writerId) {
+    for (int i = 0; i < copies.size(); i++) {
+      if (copies.get(i).writerId == writerId && !copies.get(i).hasEnded()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasLiveCopyOf(long writerId) {

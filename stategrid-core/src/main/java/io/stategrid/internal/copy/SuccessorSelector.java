@@ -5,6 +5,7 @@ import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.protocol.MemberContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,22 +54,26 @@ final class SuccessorSelector {
     successor = candidates.getLast();
   }
 
-  /** Returns the successor, or 0 if there is no candidate. */
-  long selectSuccessor(ClusterState state) {
+  /**
+   * Returns the successor, or 0 if there is no candidate. One for which {@code hasCopy} holds may
+   * be silent or down until it is removed: its replacement would cost an import.
+   */
+  long selectSuccessor(ClusterState state, LongPredicate hasCopy) {
     Candidate previous = null;
     Candidate best = null;
     for (int i = candidates.size() - 1; i >= 0; i--) {
       Candidate candidate = candidates.get(i);
       Member member = state.findMember(candidate.memberId());
-      if (context.getNowNs() > candidate.expiryNs()) {
+      boolean isSuccessor = successor != null && successor.memberId() == candidate.memberId();
+      if (isSuccessor && member != null && hasCopy.test(candidate.memberId())) {
+        previous = candidate;
+      } else if (context.getNowNs() > candidate.expiryNs()) {
         candidates.remove(i);
       } else if (member != null && member.isRunning()) {
         if ((best == null || candidate.priority() > best.priority()) && isSelectable(candidate)) {
           best = candidate;
         }
-        if (successor != null && successor.memberId() == candidate.memberId()) {
-          previous = candidate;
-        }
+        previous = isSuccessor ? candidate : previous;
       }
     }
     boolean keepsPrevious =

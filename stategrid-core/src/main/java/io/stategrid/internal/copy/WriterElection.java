@@ -13,6 +13,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class WriterElection {
   private final Candidacy candidacy;
   private final SuccessorSelector selector;
   private final FetchScheduler fetchScheduler;
+  private final LongPredicate hasCopy;
   private @Nullable OwnCopy own;
   private boolean isLeader;
   private boolean hasExhaustedSharedMemory;
@@ -65,6 +67,7 @@ final class WriterElection {
     this.layout = layout;
     this.candidacy = candidacy;
     this.selector = selector;
+    hasCopy = context.getConfig().isStandbyCopy() ? directory::hasCopyOf : _ -> false;
     if (context.getConfig().getLocalCopy() == LocalCopy.PRIVATE) {
       startWriter(KnownCopy.PRIVATE_TERM);
     }
@@ -143,7 +146,8 @@ final class WriterElection {
   private @Nullable KnownCopy findActingLeader() {
     KnownCopy leader = directory.findLeader();
     long nowNs = context.getNowNs();
-    boolean hasOnlyStandby = own == null && leader != null && leader.isStandby();
+    boolean hasOnlyStandby =
+        own == null && leader != null && leader.isStandby() && !leader.isPausing();
     onlyStandbyStartNs = hasOnlyStandby ? Math.min(onlyStandbyStartNs, nowNs) : Long.MAX_VALUE;
     return onlyStandbyStartNs < nowNs - 2 * KnownCopy.PAUSE_TIMEOUT_NS ? null : leader;
   }
@@ -207,10 +211,6 @@ final class WriterElection {
         retireWriter();
       }
     } else if (shouldLead || (isStalled && canRelieve(own.known(), leader))) {
-      if (!shouldLead) {
-        // The late leader has a copy, so it is the cheapest standby.
-        selector.assumeSuccessor(leader.writerId, candidacy.computePriority());
-      }
       promoteCopy(own);
       leadHost(own, state);
     } else if (!own.known().isStandby() && isReplaced(own, leader)) {
@@ -253,13 +253,22 @@ final class WriterElection {
     if (leading.known().isStandby() || leading.known() != directory.findNewest()) {
       promoteCopy(leading);
     }
-    long successorId = selector.selectSuccessor(state);
+    long successorId = selector.selectSuccessor(state, hasCopy);
     leading.publishSuccessor(
         successorId,
         selector.isHandoverDue(candidacy.computePriority()) && leading.known().isReady());
   }
 
   private void promoteCopy(OwnCopy promoted) {
+    KnownCopy former = directory.findNewest();
+    if (context.getConfig().isStandbyCopy()
+        && former != null
+        && former != promoted.known()
+        && !former.hasEnded()
+        && !former.isHandingOver) {
+      // The late leader has a copy, so it is the cheapest standby.
+      selector.assumeSuccessor(former.writerId, candidacy.computePriority());
+    }
     context.increment(Counter.COPY_TAKEOVERS);
     promoted.publishTerm(computeNextTerm());
   }

@@ -356,6 +356,46 @@ class HostCopyTest {
     assertEquals(writers, listWriters(host));
   }
 
+  /** A hypervisor that withholds single cores stops some processes, while others see them silent. */
+  @Test
+  void longStallsOfTheWritersStartNoImport() {
+    startClients(4, config -> config.setStandbyCopy(true));
+    List<SimulatedProcess> writers = listWriters(host);
+    SimulatedProcess reader = getReader();
+    long importCount = sumStatistic("copy_imports");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int step = 0; step < 30; step++) {
+      for (SimulatedProcess writer : writers) {
+        writer.pause(random.nextLong(700 * MILLISECOND_NS));
+      }
+      measureOutageMs(reader, 750);
+    }
+    assertEquals(importCount, sumStatistic("copy_imports"));
+    assertEquals(writers, listWriters(host));
+    grid.assertEveryCopyHolds(1);
+  }
+
+  @Test
+  void standbyThatStaysPausedIsReplaced() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess writer = getWriter();
+    SimulatedProcess reader = getReader();
+    listWriters(host).stream()
+        .filter(each -> !each.equals(writer))
+        .forEach(standby -> standby.pause(TIMEOUT.toNanos()));
+
+    grid.cluster.runUntil(() -> reader.getNode().getHostCopy().isStandby(), Duration.ofSeconds(8));
+  }
+
+  @Test
+  void thirdProcessTakesOverIfBothWritersStayPaused() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    listWriters(host).forEach(writer -> writer.pause(TIMEOUT.toNanos()));
+
+    assertTrue(measureOutageMs(reader, 3000) < 1300);
+  }
+
   @Test
   void ownerStartsNoStandbyBeforeItsSleepingSiblingsHaveReported() {
     SimulatedHost ownerHost = grid.getPrimary().getHost();

@@ -221,7 +221,10 @@ final class WriterElection {
 
   /** A writer whose socket is cut off still runs, but cannot repair a gap or learn of this. */
   private boolean isCutOff(KnownCopy leader, ClusterState state) {
-    boolean isDown = !isRunning(state, leader.writerId) && isRunning(state, context.getMemberId());
+    boolean isDown =
+        !isRunning(state, leader.writerId)
+            && isRunning(state, context.getMemberId())
+            && !leader.isPausing(); // A paused writer has the timeout that doubles.
     downStartNs = isDown ? Math.min(downStartNs, context.getNowNs()) : Long.MAX_VALUE;
     // The members of a host that has been paused or cut off return one after another.
     return isDown && context.getNowNs() - downStartNs > KnownCopy.PAUSE_TIMEOUT_NS;

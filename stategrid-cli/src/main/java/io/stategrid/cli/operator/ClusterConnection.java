@@ -20,6 +20,7 @@ import io.stategrid.internal.node.Node;
 import io.stategrid.internal.operator.SeedConnection;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.internal.platform.RawMonotonicClock;
+import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
@@ -50,7 +51,7 @@ final class ClusterConnection implements AutoCloseable {
       "the cluster is closed until 'stategrid init --from-backup' has finished; repeat that command"
           + " if it was interrupted";
 
-  static final String HOST_NAME_PREFIX = "operator-";
+  static final String HOST_NAME_PREFIX = Peer.COMMAND_HOST_NAME_PREFIX;
   private static final long POLL_INTERVAL_NS = 1_000_000;
 
   private final SecureRandom random = new SecureRandom();

@@ -96,6 +96,7 @@ final class DutyCycle implements Schedule {
     long idleNs = context.getIdleTimeNs() - idleTimeNs;
     cluster.advanceTime(context.getNowNs(), idleNs);
     transport.addIdleTime(idleNs);
+    transport.setTickIntervalNs(context.getRoundIntervalNs());
     int messageCount = transport.poll(messageHandler);
     if (roundTrigger.takeTrigger() && isFollowingOwner()) {
       type = scheduler.triggerTick();

@@ -102,23 +102,17 @@ final class Dispatcher implements RingReader.RecordHandler {
   }
 
   private void routeMessage(int type, long targetId, DirectBuffer buffer, int length) {
-    Link link = peers.findLink(targetId);
-    long sourceId = rings.getPolledMemberId();
-    if (link == null || link.host == null) {
-      countDrop();
-    } else if (type == SiblingRings.OUTBOUND_MESSAGE) {
+    if (type == SiblingRings.OUTBOUND_MESSAGE) {
       context.counters().countRoutedMessage(buffer, 0);
-      outbox.routeMessage(link.host, link, sourceId, buffer, 0, length);
-    } else {
-      outbox.routeBroadcast(link.host, sourceId, buffer, 0, length);
     }
+    outbox.routeRecord(type, rings.getPolledMemberId(), targetId, buffer, 0, length);
   }
 
   private void onBodyFrame(
       int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
     if (isBodyForwarded) {
       context.counters().increment(Counter.MESSAGES_FORWARDED);
-      outbox.addColumnBroadcast(source, buffer, offset, length);
+      outbox.forwardBroadcast(source, buffer, offset, length);
     }
     deliverBroadcast(source, buffer, offset, length);
   }

@@ -2,41 +2,61 @@ package io.stategrid.internal.transport;
 
 import io.stategrid.FanOut;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
- * The arrangement of hosts in rows and columns: a pure function of the set of host instance ids.
+ * The arrangement of hosts in rows and columns: a pure function of the members.
  *
  * <p>Hosts fill the rows in the order of their ids. A message goes along its source's row to the
  * target's column, and then along that column. A host of an incomplete last row reaches the missing
  * columns through hosts of other rows. Direct fan-out is the layout with a single column.
+ *
+ * <p>A host that must not forward is a <em>leaf</em>: it has a column but no row, so it moves no
+ * other host when it joins or leaves. The leaves have the last indexes.
  */
 public final class HostLayout {
-  /** The largest cluster in which automatic fan-out is direct. */
+  /** The largest cluster in which automatic fan-out is direct. Leaves do not count. */
   public static final int MAX_DIRECT_HOST_COUNT = 16;
 
-  private final long[] hostInstanceIds;
+  private final long[] forwarderIds;
+  private final long[] leafIds;
   private final int columnCount;
 
-  /**
-   * Arranges the hosts of all members, whether up or down.
-   *
-   * @param hostInstanceIds in any order; duplicates are ignored
-   */
-  public HostLayout(long[] hostInstanceIds, FanOut fanOut) {
-    this.hostInstanceIds = Arrays.stream(hostInstanceIds).sorted().distinct().toArray();
-    int hostCount = this.hostInstanceIds.length;
+  /** Arranges the local host and the hosts of all {@code peers}, whether up or down. */
+  HostLayout(List<Peer> peers, long localHostId, FanOut fanOut) {
+    forwarderIds =
+        peers.stream()
+            .filter(Peer::mayForward)
+            .mapToLong(Peer::hostInstanceId)
+            .sorted()
+            .distinct()
+            .toArray();
+    leafIds =
+        LongStream.concat(
+                peers.stream().mapToLong(Peer::hostInstanceId), LongStream.of(localHostId))
+            .filter(id -> Arrays.binarySearch(forwarderIds, id) < 0)
+            .sorted()
+            .distinct()
+            .toArray();
+    int hostCount = forwarderIds.length;
     boolean isTwoHop =
         switch (fanOut) {
           case DIRECT -> false;
           case TWO_HOP -> true;
           case AUTOMATIC -> hostCount > MAX_DIRECT_HOST_COUNT;
         };
-    this.columnCount = isTwoHop ? Math.max(1, (int) Math.round(Math.sqrt(hostCount))) : 1;
+    columnCount = isTwoHop ? Math.max(1, (int) Math.round(Math.sqrt(hostCount))) : 1;
   }
 
-  /** Returns the index of a host, or a negative number if it is not in this layout. */
+  /** Returns the index of a host of this layout. */
   int getIndex(long hostInstanceId) {
-    return Arrays.binarySearch(hostInstanceIds, hostInstanceId);
+    int index = Arrays.binarySearch(forwarderIds, hostInstanceId);
+    return index >= 0 ? index : forwarderIds.length + Arrays.binarySearch(leafIds, hostInstanceId);
+  }
+
+  boolean isForwarder(int index) {
+    return index < forwarderIds.length;
   }
 
   /** Returns whether two hosts exchange a packet in every tick anyway. */
@@ -47,21 +67,27 @@ public final class HostLayout {
   }
 
   boolean isSameColumn(int index, int otherIndex) {
-    return index % columnCount == otherIndex % columnCount;
+    return getColumn(index) == getColumn(otherIndex);
   }
 
   /** Returns the index of the host that gets a message first; the target if one hop suffices. */
   int getFirstHop(int sourceIndex, int targetIndex) {
-    if (isSameColumn(sourceIndex, targetIndex)) {
+    int sourceColumn = getColumn(sourceIndex);
+    int targetColumn = getColumn(targetIndex);
+    if (sourceColumn == targetColumn) {
       return targetIndex;
     }
-    int targetColumn = targetIndex % columnCount;
-    int sourceRow = sourceIndex / columnCount;
-    int rowNeighbour = sourceRow * columnCount + targetColumn;
-    if (rowNeighbour < hostInstanceIds.length) {
+    int rowNeighbour = sourceIndex - sourceColumn + targetColumn;
+    if (isForwarder(sourceIndex) && isForwarder(rowNeighbour)) {
       return rowNeighbour;
     }
-    int substituteRow = (sourceIndex % columnCount) % sourceRow;
+    int substituteRow = sourceColumn % (forwarderIds.length / columnCount);
     return substituteRow * columnCount + targetColumn;
+  }
+
+  private int getColumn(int index) {
+    return isForwarder(index)
+        ? index % columnCount
+        : Math.floorMod(leafIds[index - forwarderIds.length], columnCount);
   }
 }

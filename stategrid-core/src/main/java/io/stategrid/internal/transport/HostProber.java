@@ -40,7 +40,7 @@ final class HostProber {
     }
     for (int index = 0; index < router.neighbours.size(); index++) {
       RemoteHost host = router.neighbours.get(index);
-      if (nowNs - host.lastSendNs >= LinkHealth.HEARTBEAT_INTERVAL_NS) {
+      if (nowNs - host.health.lateness.getLastSendNs() >= LinkHealth.HEARTBEAT_INTERVAL_NS) {
         writer.sendPacket(host.getRelay(), 0);
       }
     }
@@ -88,7 +88,7 @@ final class HostProber {
   /** Asks the members in turn: the known relay may be dead, and any reply names the current one. */
   private void requestReply(RemoteHost host, long nowNs) {
     Link member = host.members.get(Math.floorMod(host.unansweredProbeCount++, host.members.size()));
-    long retryDelayNs = RETRY_STEP_NS * host.unansweredProbeCount;
+    long retryDelayNs = Math.max(RETRY_STEP_NS, 2 * router.getTickIntervalNs()) * host.unansweredProbeCount;
     host.nextProbeNs = nowNs + Math.min(retryDelayNs, LinkHealth.PROBE_INTERVAL_NS);
     sendProbe(member, PacketFormat.REPLY_REQUESTED);
   }

@@ -33,7 +33,7 @@ public final class HostTransport implements Transport {
   /** A longer sample comes from a pause of either side, and must not stretch every retry timer. */
   private static final long MAX_ROUND_TRIP_NS = 50_000_000;
 
-  private static final long ROUND_TRIP_CACHE_NS = 10_000_000;
+  private static final long ROUND_TRIP_CACHE_NS_PER_HOST = 5_000_000;
   private static final int LOOPBACK_CAPACITY = 16 << 20;
 
   private final long memberId;
@@ -47,6 +47,7 @@ public final class HostTransport implements Transport {
   private final RelayElection election;
   private final HostStateExchange hostStates;
   private final Outbox outbox;
+  private final RelayChannel relayChannel;
   private final HostProber prober;
   private final RelayBypass bypass;
   private final DetourClockExchange detourClocks;
@@ -99,7 +100,8 @@ public final class HostTransport implements Transport {
     PacketWriter writer = new PacketWriter(context, election, router);
     prober = new HostProber(peers, router, writer, counters);
     bypass = new RelayBypass(peers, router, election, prober, counters);
-    outbox = new Outbox(context, router, writer, bypass);
+    outbox = new Outbox(context, peers, router, writer, bypass);
+    relayChannel = new RelayChannel(context, peers, rings, election, outbox);
     addressSender = new AddressSender(context, writer);
     detourClocks = new DetourClockExchange(context, peers, router, outbox);
     dispatcher = new Dispatcher(context, peers, rings, outbox, hostStates, detourClocks);
@@ -143,6 +145,12 @@ public final class HostTransport implements Transport {
     bypass.setRequested(isRequested);
   }
 
+  /** Sets the interval between two calls of a relay's {@link #flush}, which scales the timeouts. */
+  public void setTickIntervalNs(long tickIntervalNs) {
+    router.setTickIntervalNs(tickIntervalNs);
+    election.setTickIntervalNs(tickIntervalNs);
+  }
+
   /** Declares that {@code idleNs} of the time since the last poll was a planned sleep. */
   public void addIdleTime(long idleNs) {
     election.addIdleTime(idleNs);
@@ -157,13 +165,11 @@ public final class HostTransport implements Transport {
     context.counters().countRoutedMessage(buffer, offset);
     if (link.host == null) {
       rings.write(SiblingRings.LOCAL_MESSAGE, memberId, targetId, buffer, offset, length);
-    } else if (election.isRelay()) {
-      outbox.routeMessage(link.host, link, memberId, buffer, offset, length);
     } else if (bypass.isUsedFor(buffer, offset)) {
       outbox.addFrame(
           link.host.getRelay(), FrameBuffer.ROUTED, memberId, targetId, buffer, offset, length);
     } else {
-      writeToRelay(SiblingRings.OUTBOUND_MESSAGE, targetId, buffer, offset, length);
+      relayChannel.sendMessage(SiblingRings.OUTBOUND_MESSAGE, targetId, buffer, offset, length);
     }
   }
 
@@ -176,12 +182,10 @@ public final class HostTransport implements Transport {
     } else if (link == null || link.host == null) {
       addToLoopback(FrameBuffer.LOOPBACK, buffer, offset, length);
       writeToRelay(SiblingRings.LOCAL_BROADCAST, memberId, buffer, offset, length);
-    } else if (election.isRelay()) {
-      outbox.routeBroadcast(link.host, memberId, buffer, offset, length);
     } else if (bypass.isUsedFor(buffer, offset)) {
       sendToHost(link.host.getRelay().peer.memberId(), buffer, offset, length);
     } else {
-      writeToRelay(SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
+      relayChannel.sendMessage(SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
     }
   }
 
@@ -220,13 +224,13 @@ public final class HostTransport implements Transport {
     addToLoopback(FrameBuffer.LOOPBACK, buffer, offset, length);
     if (election.isRelay()) {
       rings.write(SiblingRings.LOCAL_BROADCAST, memberId, 0, buffer, offset, length);
-      outbox.addBroadcast(memberId, buffer, offset, length);
+      relayChannel.sendMessage(SiblingRings.OUTBOUND_BROADCAST, memberId, buffer, offset, length);
     } else if (bypass.isUsedFor(buffer, offset)) {
       context.counters().increment(Counter.RELAY_BYPASSES);
       writeToRelay(SiblingRings.LOCAL_BROADCAST, memberId, buffer, offset, length);
       outbox.addDirectBroadcast(memberId, buffer, offset, length);
     } else {
-      writeToRelay(SiblingRings.OUTBOUND_BROADCAST, memberId, buffer, offset, length);
+      relayChannel.sendMessage(SiblingRings.OUTBOUND_BROADCAST, memberId, buffer, offset, length);
     }
   }
 
@@ -255,6 +259,7 @@ public final class HostTransport implements Transport {
       takeOverRelay();
     }
     bypass.updateState(pollTimeNs);
+    relayChannel.resendIfRelayChanged();
     dispatcher.setHandler(handler);
     isPolling = true;
     try {
@@ -281,12 +286,14 @@ public final class HostTransport implements Transport {
       election.markConnected(pollTimeNs);
     }
     election.checkConnection(pollTimeNs);
+    relayChannel.endTick(pollTimeNs);
     if (election.isRelay()) {
+      router.updateRoutes(pollTimeNs);
       detourClocks.sendSamples(pollTimeNs);
     }
+    outbox.resendOnChangedRoutes(pollTimeNs);
     outbox.sendPackets();
     if (election.isRelay()) {
-      router.updateRoutes(getLinkQuality(), pollTimeNs);
       prober.sendHeartbeats(pollTimeNs);
       hostStates.publishIfDue(pollTimeNs);
     }
@@ -347,7 +354,7 @@ public final class HostTransport implements Transport {
     }
     long nowNs = context.clock().getTimeNs();
     peers.setPeers(newPeers, nowNs);
-    router.updateLayout(nowNs);
+    router.updateLayout(newPeers, nowNs);
     rings.setPeers(newPeers);
     election.setHasPeers(!newPeers.isEmpty());
     hostStates.requestPublication();
@@ -387,7 +394,7 @@ public final class HostTransport implements Transport {
   public long getRoundTripNs() {
     if (roundTripNs == 0 || pollTimeNs > roundTripExpiryNs) {
       roundTripNs = computeRoundTripNs();
-      roundTripExpiryNs = pollTimeNs + ROUND_TRIP_CACHE_NS;
+      roundTripExpiryNs = pollTimeNs + ROUND_TRIP_CACHE_NS_PER_HOST * peers.getHosts().size();
     }
     return roundTripNs;
   }
@@ -483,9 +490,11 @@ public final class HostTransport implements Transport {
 
   private void takeOverRelay() {
     context.counters().increment(Counter.RELAY_TAKEOVERS);
+    router.invalidateRoutes();
     List<RemoteHost> hosts = peers.getHosts();
     for (int index = 0; index < hosts.size(); index++) {
       hosts.get(index).health.restartTimeout(pollTimeNs);
+      hosts.get(index).formerRelayAcknowledgedNs = Long.MAX_VALUE;
     }
   }
 }

@@ -15,6 +15,12 @@ final class Link {
   /** Whether this link is in the {@link Outbox}'s list for the next flush. */
   boolean isQueued;
 
+  /** The send time of the newest packet from this member, on its clock. */
+  long receivedSendTimeNs;
+
+  /** The same, among the packets whose broadcasts have been forwarded. */
+  long acknowledgedSendTimeNs;
+
   /** When this member last answered a {@link PacketFormat#REPLY_REQUESTED}. */
   long lastReplyNs = Long.MIN_VALUE;
 

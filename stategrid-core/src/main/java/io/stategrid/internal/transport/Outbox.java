@@ -4,22 +4,32 @@ import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the frames that leave through the socket into one packet per next hop. */
 final class Outbox {
+  /** The fractional part of the golden ratio, times 2^32. */
+  private static final int GOLDEN_RATIO_STEP = 0x9E3779B9;
+
   private final FrameBuffer columnBody = new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
   private final FrameBuffer rowBody = new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
   private final List<Link> queuedLinks = new ArrayList<>();
+  private final SendHistory history = new SendHistory();
+  private final FrameBuffer.FrameHandler resendHandler = this::resendFrame;
+  private final PeerTable peers;
   private final DatagramEndpoint endpoint;
   private final TransportCounters counters;
   private final Router router;
   private final PacketWriter writer;
   private final RelayBypass bypass;
+  private @Nullable RemoteHost resendTarget;
   private int rotation;
   private boolean hasLocalBroadcast;
 
-  Outbox(TransportContext context, Router router, PacketWriter writer, RelayBypass bypass) {
+  Outbox(TransportContext context, PeerTable peers, Router router, PacketWriter writer, RelayBypass bypass) {
+    this.peers = peers;
     this.bypass = bypass;
     this.endpoint = context.endpoint();
     this.counters = context.counters();
@@ -41,7 +51,7 @@ final class Outbox {
   }
 
   /** Adds a frame from the local host to the first hop of the current route to {@code host}. */
-  void routeFrame(
+  private void routeFrame(
       RemoteHost host,
       int kind,
       long source,
@@ -55,15 +65,25 @@ final class Outbox {
     addFrame(host.nextHop.getRelay(), kind, source, target, buffer, offset, length);
   }
 
-  /** Sends a message of the local host to {@code target}, a member of {@code host}. */
-  void routeMessage(
-      RemoteHost host, Link target, long source, DirectBuffer buffer, int offset, int length) {
-    long targetId = target.peer.memberId();
-    if (bypass.isUsedBy(target, buffer, offset)) {
-      addFrame(target, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);
-    } else {
-      routeFrame(host, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);
+  /**
+   * Sends a message of the local host to a member of another host or, if {@code type} is {@link
+   * SiblingRings#OUTBOUND_HOST_MESSAGE}, to all members of that host.
+   */
+  void routeRecord(int type, long source, long targetId, DirectBuffer buffer, int offset, int length) {
+    Link link = peers.findLink(targetId);
+    if (link == null || link.host == null) {
+      counters.increment(Counter.MESSAGES_DROPPED);
+      return;
     }
+    boolean isForHost = type == SiblingRings.OUTBOUND_HOST_MESSAGE;
+    if (!isForHost && bypass.isUsedBy(link, buffer, offset)) {
+      addFrame(link, FrameBuffer.ROUTED, source, targetId, buffer, offset, length);
+      return;
+    }
+    int kind = isForHost ? FrameBuffer.BROADCAST : FrameBuffer.ROUTED;
+    long target = isForHost ? link.host.hostInstanceId : targetId;
+    history.addFrame(kind, source, target, buffer, offset, length);
+    routeFrame(link.host, kind, source, target, buffer, offset, length);
   }
 
   /** Sends a broadcast to all other hosts without any detour. They must form a single column. */
@@ -77,23 +97,50 @@ final class Outbox {
     addColumnBroadcast(source, buffer, offset, length);
     addToBody(rowBody, router.rowHosts, PacketFormat.FORWARD_BODY, source, buffer, offset, length);
     for (int index = 0; index < router.reroutedHosts.size(); index++) {
-      routeBroadcast(router.reroutedHosts.get(index), source, buffer, offset, length);
+      RemoteHost host = router.reroutedHosts.get(index);
+      routeFrame(host, FrameBuffer.BROADCAST, source, host.hostInstanceId, buffer, offset, length);
     }
+    history.addFrame(FrameBuffer.BROADCAST, source, 0, buffer, offset, length);
     hasLocalBroadcast = true;
   }
 
-  /** Sends a broadcast of the local host to the members of {@code host} only. */
-  void routeBroadcast(RemoteHost host, long source, DirectBuffer buffer, int offset, int length) {
-    routeFrame(host, FrameBuffer.BROADCAST, source, host.hostInstanceId, buffer, offset, length);
+  /** Sends another host's broadcast to the local column, with the next local one or tick. */
+  void forwardBroadcast(long source, DirectBuffer buffer, int offset, int length) {
+    writer.setUnforwardedBroadcasts(true);
+    addColumnBroadcast(source, buffer, offset, length);
   }
 
-  /** Sends a broadcast to the other hosts of the local column. */
-  void addColumnBroadcast(long source, DirectBuffer buffer, int offset, int length) {
+  /** Sends what the previous routes may still hold on the new ones, and ends the history's tick. */
+  void resendOnChangedRoutes(long pollTimeNs) {
+    for (int index = 0; index < router.changedHosts.size(); index++) {
+      resendTarget = router.changedHosts.get(index);
+      history.readFramesAfter(resendTarget.deliveredUntilNs, resendHandler);
+    }
+    resendTarget = null;
+    router.changedHosts.clear();
+    history.endTick(pollTimeNs);
+  }
+
+  private void resendFrame(
+      int kind, long source, long target, DirectBuffer buffer, int offset, int length) {
+    RemoteHost host = Objects.requireNonNull(resendTarget);
+    boolean isBroadcast = kind == FrameBuffer.BROADCAST;
+    Link link = isBroadcast ? null : peers.findLink(target);
+    if (isBroadcast
+        ? target == 0 || target == host.hostInstanceId
+        : link != null && host.equals(link.host)) {
+      counters.increment(Counter.MESSAGES_RESENT);
+      routeFrame(host, kind, source, isBroadcast ? host.hostInstanceId : target, buffer, offset, length);
+    }
+  }
+
+  private void addColumnBroadcast(long source, DirectBuffer buffer, int offset, int length) {
     addToBody(columnBody, router.columnHosts, 0, source, buffer, offset, length);
   }
 
   /** Passes all waiting frames to the endpoint, which the caller then flushes. */
   void sendPackets() {
+    writer.setUnforwardedBroadcasts(false);
     sendBody(rowBody, router.rowHosts, PacketFormat.FORWARD_BODY);
     sendBody(columnBody, router.columnHosts, 0);
     hasLocalBroadcast = false;
@@ -146,11 +193,13 @@ final class Outbox {
       return;
     }
     writer.sealBody(body);
-    // The first packet of a batch has the most accurate timestamp, so each target is first in turn.
-    rotation = (rotation + 1) % 65_521;
+    // The first packets of a batch have the most accurate timestamps. Steps of the golden ratio put
+    // each target among them at even intervals, so that its clock bounds drift least.
+    rotation += GOLDEN_RATIO_STEP;
+    int firstIndex = (int) (Integer.toUnsignedLong(rotation) * targets.size() >>> Integer.SIZE);
     for (int step = 0; step < targets.size(); step++) {
-      int index = (rotation / 2 + step) % targets.size();
-      writer.sendPacket(targets.get(index).getRelay(), flags, body);
+      RemoteHost target = targets.get((firstIndex + step) % targets.size());
+      writer.sendPacket(target.getRelay(), target.isForwarding ? flags : 0, body);
     }
     body.clear();
   }

@@ -11,14 +11,14 @@ import java.util.zip.CRC32C;
  * <pre>
  * prefix    0 magic u16, 2 version u8, 3 kind u8, 4 clusterNameHash i32, 8 sourceMemberId i64
  *          16 sequence i64, 24 headEnd i32
- * head     28 flags u16, 30 unreachableCount u16, 32 targetMemberId i64 (0 = any)
+ * head     28 flags u16, 30 reportCount u16, 32 targetMemberId i64 (0 = any)
  *          40 sourceHostInstanceId i64, 48 relayMemberId i64 (0 = unknown), 56 sendTimeNs i64
  *          64 echoHostInstanceId i64, 72 echoSendTimeNs i64, 80 echoReceiveTimeNs i64
  *          88 bodySequence i64 (0 = no body)
- *          96 shortPacketCount u16, 98 longPacketCount u16, 100 lossyCount u16
- *         102 lossPercent u8 and 103 delayMs u8 of the packets from the target
- *         104 unreachableCount ids of the neighbour hosts that the source cannot reach, or, for the
- *             last lossyCount, reaches over a lossy link; frames, tag
+ *          96 acknowledgedSendTimeNs i64 (0 = none), 104 shortPacketCount u16
+ *         106 longPacketCount u16, 108 lossPercent u8 and 109 delayMs u8 of the target's packets
+ *         110 reportCount times hostInstanceId i64 and its {@link LinkReports} flags u8
+ *             frames, tag
  * body      headEnd: broadcast frames, tag
  * </pre>
  *
@@ -28,12 +28,15 @@ import java.util.zip.CRC32C;
  * #BY_ADDRESS} or {@link #IDENTITY} has no echo: its echoHostInstanceId is 0, and offset 72 holds
  * addressId i64, the asking process's number for the address that it sent to.
  *
+ * <p>The acknowledgement is the send time of the target's newest packet that the source has
+ * received, and whose broadcasts it has forwarded.
+ *
  * <p>A refusal is the first 16 bytes of the refused packet, with the kind of a {@link Refusal}.
  * These bytes keep their meaning in every version.
  */
 final class PacketFormat {
   static final short MAGIC = 0x4753;
-  static final byte VERSION = 13;
+  static final byte VERSION = 14;
   static final byte KIND_CHECKSUMMED = 0;
   static final byte KIND_ENCRYPTED = 1;
 
@@ -46,7 +49,7 @@ final class PacketFormat {
   static final int HEAD_END_OFFSET = 24;
   static final int HEAD_OFFSET = 28;
   static final int FLAGS_OFFSET = 28;
-  static final int UNREACHABLE_COUNT_OFFSET = 30;
+  static final int REPORT_COUNT_OFFSET = 30;
   static final int TARGET_OFFSET = 32;
   static final int SOURCE_HOST_OFFSET = 40;
   static final int RELAY_OFFSET = 48;
@@ -56,12 +59,13 @@ final class PacketFormat {
   static final int ADDRESS_ID_OFFSET = ECHO_SEND_TIME_OFFSET;
   static final int ECHO_RECEIVE_TIME_OFFSET = 80;
   static final int BODY_SEQUENCE_OFFSET = 88;
-  static final int SHORT_PACKET_COUNT_OFFSET = 96;
-  static final int LONG_PACKET_COUNT_OFFSET = 98;
-  static final int LOSSY_COUNT_OFFSET = 100;
-  static final int LOSS_PERCENT_OFFSET = 102;
-  static final int DELAY_MS_OFFSET = 103;
-  static final int UNREACHABLE_OFFSET = 104;
+  static final int ACKNOWLEDGEMENT_OFFSET = 96;
+  static final int SHORT_PACKET_COUNT_OFFSET = 104;
+  static final int LONG_PACKET_COUNT_OFFSET = 106;
+  static final int LOSS_PERCENT_OFFSET = 108;
+  static final int DELAY_MS_OFFSET = 109;
+  static final int REPORTS_OFFSET = 110;
+  private static final int REPORT_LENGTH = 9;
 
   /** The source is its host's relay, so the packet is a heartbeat of the link. */
   static final int FROM_RELAY = 1;
@@ -78,9 +82,6 @@ final class PacketFormat {
   /** The source knows the target by its address only. */
   static final int BY_ADDRESS = 16;
 
-  /** The source's host is often late, so routes should avoid it. */
-  static final int SLOW_HOST = 32;
-
   /** Answers a {@link #BY_ADDRESS} packet whose targetMemberId was not that of its receiver. */
   static final int IDENTITY = 64;
 
@@ -93,16 +94,19 @@ final class PacketFormat {
   /** Answers a {@link #REPLY_REQUESTED} packet. */
   static final int REPLY = 512;
 
-  static final int MAX_UNREACHABLE_COUNT = 64;
+  static final int MAX_REPORT_COUNT = 64;
 
   /** The room for the frames of head and body together. */
   static final int MAX_FRAMES_LENGTH =
       DatagramEndpoint.MAX_DATAGRAM_LENGTH
-          - UNREACHABLE_OFFSET
-          - MAX_UNREACHABLE_COUNT * Long.BYTES
+          - getReportOffset(MAX_REPORT_COUNT)
           - 2 * SectionGuard.MAX_TAG_LENGTH;
 
   private PacketFormat() {}
+
+  static int getReportOffset(int index) {
+    return REPORTS_OFFSET + index * REPORT_LENGTH;
+  }
 
   static int hashClusterName(String clusterName) {
     CRC32C checksum = new CRC32C();

@@ -57,11 +57,11 @@ final class PacketValidator {
   private @Nullable DirectBuffer openSections(
       InetSocketAddress source, DirectBuffer packet, int length) {
     int tagLength = guard.getTagLength();
-    if (length < PacketFormat.UNREACHABLE_OFFSET + tagLength) {
+    if (length < PacketFormat.REPORTS_OFFSET + tagLength) {
       return dropMalformed(source, "length", length);
     }
     int headEnd = packet.getInt(PacketFormat.HEAD_END_OFFSET);
-    if (headEnd < PacketFormat.UNREACHABLE_OFFSET + tagLength || headEnd > length) {
+    if (headEnd < PacketFormat.REPORTS_OFFSET + tagLength || headEnd > length) {
       return dropMalformed(source, "headEnd", headEnd);
     }
     long memberId = packet.getLong(PacketFormat.SOURCE_OFFSET);
@@ -73,9 +73,9 @@ final class PacketValidator {
           ? refusePacket(source, packet, Refusal.SECRET_WRONG)
           : dropMalformed(source, "head checksum", packet.getInt(headEnd - tagLength));
     }
-    int unreachableCount = opened.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET);
-    if (unreachableCount > PacketFormat.MAX_UNREACHABLE_COUNT) {
-      return dropMalformed(source, "unreachableCount", unreachableCount);
+    int reportCount = opened.getChar(PacketFormat.REPORT_COUNT_OFFSET);
+    if (reportCount > PacketFormat.MAX_REPORT_COUNT) {
+      return dropMalformed(source, "reportCount", reportCount);
     }
     if (!FrameBuffer.isValid(opened, getFramesOffset(opened), headEnd - tagLength)) {
       return dropMalformed(source, "frames in a head of length", headEnd);
@@ -93,8 +93,7 @@ final class PacketValidator {
 
   /** Returns the offset of the first frame in an opened head. */
   static int getFramesOffset(DirectBuffer opened) {
-    return PacketFormat.UNREACHABLE_OFFSET
-        + opened.getChar(PacketFormat.UNREACHABLE_COUNT_OFFSET) * Long.BYTES;
+    return PacketFormat.getReportOffset(opened.getChar(PacketFormat.REPORT_COUNT_OFFSET));
   }
 
   private @Nullable DirectBuffer dropMalformed(InetSocketAddress source, String field, long value) {

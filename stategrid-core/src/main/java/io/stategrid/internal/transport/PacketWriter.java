@@ -5,7 +5,6 @@ import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.platform.DatagramEndpoint;
 import io.stategrid.internal.transport.TransportCounters.Counter;
 import java.net.InetSocketAddress;
-import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ final class PacketWriter {
   private final TransportCounters counters;
   private long lastSequence;
   private long bodySequence;
+  private boolean hasUnforwardedBroadcasts;
 
   PacketWriter(TransportContext context, RelayElection election, Router router) {
     this.hostInstanceId = context.hostInstanceId();
@@ -40,6 +40,11 @@ final class PacketWriter {
     head.putLong(PacketFormat.SOURCE_OFFSET, context.memberId());
   }
 
+  /** While this is true, packets repeat their previous acknowledgement. */
+  void setUnforwardedBroadcasts(boolean hasUnforwardedBroadcasts) {
+    this.hasUnforwardedBroadcasts = hasUnforwardedBroadcasts;
+  }
+
   /** Seals a body in place. It must be sent to all its targets before the next one is sealed. */
   void sealBody(FrameBuffer body) {
     bodySequence = ++lastSequence;
@@ -51,11 +56,15 @@ final class PacketWriter {
     boolean hasRoom = link.frames.getLength() + body.getLength() <= PacketFormat.MAX_FRAMES_LENGTH;
     FrameBuffer frames = hasRoom ? link.frames : noFrames;
     writeEcho(link.host);
+    if (!hasUnforwardedBroadcasts) {
+      link.acknowledgedSendTimeNs = link.receivedSendTimeNs;
+    }
+    head.putLong(PacketFormat.ACKNOWLEDGEMENT_OFFSET, link.acknowledgedSendTimeNs);
     long sendTimeNs =
         transmit(
             link.peer.address(), link.peer.memberId(), flags, link.host, link.meter, frames, body);
     if (link.host != null && link.host.getRelay().peer.memberId() == link.peer.memberId()) {
-      link.host.lastSendNs = sendTimeNs;
+      link.host.health.lateness.observeSend(sendTimeNs);
     }
   }
 
@@ -89,11 +98,13 @@ final class PacketWriter {
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
         receiveTimeNs);
+    head.putLong(PacketFormat.ACKNOWLEDGEMENT_OFFSET, request.getLong(PacketFormat.SEND_TIME_OFFSET));
     transmit(address, memberId, PacketFormat.REPLY, host, null, noFrames, noFrames);
   }
 
   private void writeAddressId(long addressId) {
     writeEcho(null);
+    head.putLong(PacketFormat.ACKNOWLEDGEMENT_OFFSET, 0);
     head.putLong(PacketFormat.ADDRESS_ID_OFFSET, addressId);
   }
 
@@ -122,17 +133,13 @@ final class PacketWriter {
       FrameBuffer frames,
       FrameBuffer body) {
     int allFlags = flags;
-    int unreachableCount = 0;
-    int lossyCount = 0;
+    int reportCount = 0;
     if (host != null && election.isRelay() && election.isConnected()) {
       allFlags |= PacketFormat.FROM_RELAY | (host.health.isHeard() ? PacketFormat.HEARS_TARGET : 0);
-      allFlags |= router.needsDetour() ? PacketFormat.SLOW_HOST : 0;
       allFlags |= host.health.hasInboundLoss() ? PacketFormat.INBOUND_LOSS : 0;
-      unreachableCount = writeHostIds(router.unreachableNeighbours, 0);
-      lossyCount = writeHostIds(router.lossyNeighbours, unreachableCount);
-      unreachableCount += lossyCount;
+      reportCount = LinkReports.writeReports(router.reportedHosts, head);
     }
-    int offset = PacketFormat.UNREACHABLE_OFFSET + unreachableCount * Long.BYTES;
+    int offset = PacketFormat.getReportOffset(reportCount);
     System.arraycopy(frames.getBytes(), 0, headBytes, offset, frames.getLength());
     int tagOffset = offset + frames.getLength();
     frames.clear();
@@ -146,8 +153,7 @@ final class PacketWriter {
     head.putLong(PacketFormat.SEQUENCE_OFFSET, ++lastSequence);
     head.putInt(PacketFormat.HEAD_END_OFFSET, headEnd);
     head.putChar(PacketFormat.FLAGS_OFFSET, (char) allFlags);
-    head.putChar(PacketFormat.UNREACHABLE_COUNT_OFFSET, (char) unreachableCount);
-    head.putChar(PacketFormat.LOSSY_COUNT_OFFSET, (char) lossyCount);
+    head.putChar(PacketFormat.REPORT_COUNT_OFFSET, (char) reportCount);
     head.putLong(PacketFormat.TARGET_OFFSET, targetMemberId);
     head.putLong(PacketFormat.SOURCE_HOST_OFFSET, hostInstanceId);
     head.putLong(PacketFormat.RELAY_OFFSET, election.getAnnouncedRelayId());
@@ -158,18 +164,5 @@ final class PacketWriter {
     counters.increment(Counter.PACKETS_SENT);
     counters.add(Counter.BYTES_SENT, headEnd + bodyLength);
     return sendTimeNs;
-  }
-
-  /**
-   * Writes as many ids as fit in the head's list from {@code startIndex}, and returns their count.
-   */
-  private int writeHostIds(List<RemoteHost> hosts, int startIndex) {
-    int count = Math.min(hosts.size(), PacketFormat.MAX_UNREACHABLE_COUNT - startIndex);
-    for (int index = 0; index < count; index++) {
-      head.putLong(
-          PacketFormat.UNREACHABLE_OFFSET + (startIndex + index) * Long.BYTES,
-          hosts.get(index).hostInstanceId);
-    }
-    return count;
   }
 }

@@ -50,6 +50,8 @@ final class PeerTable {
           oldLink != null ? oldLink.frames : new FrameBuffer(PacketFormat.MAX_FRAMES_LENGTH);
       Link link = new Link(peer, host, frames, oldLink != null ? oldLink.meter : new LinkMeter());
       if (oldLink != null) {
+        link.receivedSendTimeNs = oldLink.receivedSendTimeNs;
+        link.acknowledgedSendTimeNs = oldLink.acknowledgedSendTimeNs;
         link.lastReplyNs = oldLink.lastReplyNs;
         link.lastBypassNs = oldLink.lastBypassNs;
       }

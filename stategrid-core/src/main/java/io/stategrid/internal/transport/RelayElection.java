@@ -20,6 +20,7 @@ final class RelayElection {
   private static final int HAS_PEERS = 16;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
 
+  private static final int MIN_TIMEOUT_TICK_COUNT = 2;
   private static final long MAX_TIMEOUT_NS = 200_000_000;
 
   /**
@@ -28,10 +29,12 @@ final class RelayElection {
    */
   private static final long MIN_WRITER_TIMEOUT_NS = 20_000_000;
 
+  private static final int MIN_WRITER_TIMEOUT_TICK_COUNT = 3;
+
   /** A standby can relieve a writer that pauses for longer only if frames reach it. */
   private static final long MAX_JUMP_NS = 20_000_000;
 
-  /** A relay that hears no other host for this long yields, in case only its socket is cut off. */
+  /** A relay that gets no acknowledgement for this long yields: its socket may be cut off. */
   private static final long DISCONNECT_TIMEOUT_NS = 50_000_000;
 
   /** After a longer gap between two heartbeats, a process yields until it has no backlog. */
@@ -48,6 +51,19 @@ final class RelayElection {
   private long relayMemberId;
   private long lastHeartbeatNs;
   private long lastConnectedNs;
+  private long acknowledgedSendTimeNs;
+  private long tickIntervalNs;
+
+  /** The heartbeat deadline of the sibling that is the relay, as last read. */
+  private long relayDeadlineNs;
+
+  /** The same, extended by the time for which this process has not run either. */
+  private long extendedDeadlineNs;
+
+  /** The relay has run since this time. */
+  private long relayRunNs;
+
+  private long lastElectionNs;
   private boolean isBlocked;
   private boolean isRequired;
   private boolean isRelayLoaded;
@@ -73,6 +89,11 @@ final class RelayElection {
     return relayMemberId;
   }
 
+  /** Returns the time up to which the relay has sent what it was given: two ticks before it ran. */
+  long estimateSentUntilNs() {
+    return (isRelay() ? lastElectionNs : relayRunNs) - 2 * tickIntervalNs;
+  }
+
   /** Returns whether the relay is a sibling that sends only on its ticks. */
   boolean isRelayLoaded() {
     return isRelayLoaded;
@@ -83,7 +104,7 @@ final class RelayElection {
     return hasRelayOnlyDirectRoutes;
   }
 
-  /** Returns false from when this process, as the relay, heard no other host until it hears one. */
+  /** Returns false from when this process, as the relay, got no acknowledgement until it gets one. */
   boolean isConnected() {
     return (status & CONNECTED) != 0 && !isBlocked;
   }
@@ -115,7 +136,19 @@ final class RelayElection {
     setStatus(HAS_PEERS, hasPeers);
   }
 
-  /** Records that a packet from another host has arrived, or that there is no other host. */
+  void setTickIntervalNs(long tickIntervalNs) {
+    this.tickIntervalNs = tickIntervalNs;
+  }
+
+  /** Records that another host has received the packet that was sent at {@code sendTimeNs}. */
+  void observeAcknowledgement(long sendTimeNs, long nowNs) {
+    if (sendTimeNs > acknowledgedSendTimeNs) {
+      acknowledgedSendTimeNs = sendTimeNs;
+      markConnected(nowNs);
+    }
+  }
+
+  /** Records that packets pass in both directions, or that there is no other host. */
   void markConnected(long nowNs) {
     lastConnectedNs = nowNs;
     setStatus(CONNECTED, true);
@@ -131,7 +164,7 @@ final class RelayElection {
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
     if (isRelay()
-        && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + timeout.getTimeoutNs()) {
+        && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + computeTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
   }
@@ -148,15 +181,20 @@ final class RelayElection {
     }
     setStatus(UNPAUSED, nowNs > recoveryEndNs);
     timeout.observeGap(nowNs - lastHeartbeatNs);
+    long stallNs =
+        Math.max(0, nowNs - lastHeartbeatNs - Math.max(MIN_TIMEOUT_NS, tickIntervalNs));
+    lastConnectedNs = Math.min(nowNs, lastConnectedNs + stallNs);
+    extendRelayDeadline(stallNs, nowNs);
     lastHeartbeatNs = nowNs;
+    lastElectionNs = nowNs;
     int bestStatus = isRequired ? status | UNPAUSED | UNSATURATED : status;
-    long timeoutNs = Math.max(timeout.getTimeoutNs(), isRequired ? MIN_WRITER_TIMEOUT_NS : 0);
+    long timeoutNs = Math.max(computeTimeoutNs(), isRequired ? computeWriterTimeoutNs() : 0);
     rings.writeHeartbeat(nowNs + timeoutNs, bestStatus);
     boolean wasRelay = isRelay();
     Sibling relay;
     do {
       relay = findBestSibling(bestStatus, nowNs);
-    } while (relay != null && rings.detectEnd(relay, nowNs));
+    } while (relay != null && rings.detectEnd(relay, nowNs, tickIntervalNs));
     relayMemberId = relay == null ? memberId : relay.memberId;
     isRelayLoaded = relay != null && relay.isLoaded();
     hasRelayOnlyDirectRoutes = relay != null && relay.hasOnlyDirectRoutes();
@@ -171,6 +209,31 @@ final class RelayElection {
     rings.writeHeartbeat(0, 0);
   }
 
+  private long computeTimeoutNs() {
+    return Math.max(timeout.getTimeoutNs(), MIN_TIMEOUT_TICK_COUNT * tickIntervalNs);
+  }
+
+  private long computeWriterTimeoutNs() {
+    return Math.max(MIN_WRITER_TIMEOUT_NS, MIN_WRITER_TIMEOUT_TICK_COUNT * tickIntervalNs);
+  }
+
+  /**
+   * The relay's silence counts only while this process runs. If their host stalls as a whole, the
+   * first process to wake would otherwise take over, which only reorders the host's traffic.
+   */
+  private void extendRelayDeadline(long stallNs, long nowNs) {
+    List<Sibling> siblings = rings.getSiblings();
+    for (int index = 0; index < siblings.size(); index++) {
+      if (siblings.get(index).memberId == relayMemberId) {
+        long deadlineNs = siblings.get(index).reader.getHeartbeatDeadlineNs();
+        long previousNs = deadlineNs == relayDeadlineNs ? extendedDeadlineNs : deadlineNs;
+        extendedDeadlineNs = Math.min(previousNs + stallNs, nowNs + computeWriterTimeoutNs());
+        relayRunNs = deadlineNs == relayDeadlineNs ? relayRunNs : lastElectionNs;
+        relayDeadlineNs = deadlineNs;
+      }
+    }
+  }
+
   /** Returns the best live sibling, or null if this process with {@code ownStatus} is better. */
   private @Nullable Sibling findBestSibling(int ownStatus, long nowNs) {
     Sibling best = null;
@@ -182,7 +245,8 @@ final class RelayElection {
       long bestId = best == null ? memberId : best.memberId;
       boolean isBetter =
           siblingStatus > bestStatus || (siblingStatus == bestStatus && sibling.memberId < bestId);
-      if (isBetter && sibling.isLive(nowNs)) {
+      long minDeadlineNs = sibling.memberId == relayMemberId ? extendedDeadlineNs : 0;
+      if (isBetter && sibling.isLive(nowNs, minDeadlineNs)) {
         best = sibling;
         bestStatus = siblingStatus;
       }

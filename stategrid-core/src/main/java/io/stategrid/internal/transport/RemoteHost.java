@@ -13,15 +13,26 @@ final class RemoteHost {
   /** Never empty; members that are up come first. */
   final List<Link> members = new ArrayList<>();
 
-  /** The first hop in the layout, which broadcasts always take; this host if it is a neighbour. */
+  /** The first hop in the layout; this host if it is a neighbour. */
   RemoteHost defaultHop = this;
 
   /** The first hop that currently works. */
   RemoteHost nextHop = this;
 
+  /** The previous {@link #nextHop} has passed on what was sent up to this time. */
+  long deliveredUntilNs;
+
+  /** What its previous relay had acknowledged; Long.MAX_VALUE once the rest has been resent. */
+  long formerRelayAcknowledgedNs = Long.MAX_VALUE;
+
+  HopSelector.Outage outage = HopSelector.Outage.NONE;
+  long outageStartNs;
+
+  /** Whether some host's route uses this one as its default hop. */
+  boolean isForwarding;
+
   int layoutIndex;
   boolean isNeighbour;
-  long lastSendNs;
 
   /** Until when the {@link LinkMeter} of some member is active. */
   long activeUntilNs = Long.MIN_VALUE;
@@ -43,6 +54,13 @@ final class RemoteHost {
     return members.get(relayIndex);
   }
 
+  /** Returns the {@link LinkReports} flags of the link between the local host and this one. */
+  int getLinkFaults() {
+    return (health.isReachable() ? 0 : LinkReports.CUT)
+        | (isNeighbour && health.lateness.isLate() ? LinkReports.LATE : 0)
+        | (health.isReachable() && health.isLossy() ? LinkReports.LOSSY : 0);
+  }
+
   long getRelayMemberId() {
     return relayMemberId;
   }
@@ -56,6 +74,10 @@ final class RemoteHost {
     if (memberId != 0 && claimNs > relayClaimNs) {
       relayClaimNs = claimNs;
       if (memberId != relayMemberId) {
+        if (relayMemberId != 0) {
+          formerRelayAcknowledgedNs =
+              Math.min(formerRelayAcknowledgedNs, health.lateness.getAcknowledgedNs());
+        }
         relayMemberId = memberId;
         locateRelay();
       }

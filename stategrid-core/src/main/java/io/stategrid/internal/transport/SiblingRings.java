@@ -52,7 +52,7 @@ final class SiblingRings {
 
   private static final int BACKLOG_RECORD_COUNT = 1000;
 
-  private static final long PROBE_INTERVAL_NS = 5_000_000;
+  private static final long MIN_PROBE_INTERVAL_NS = 5_000_000;
   private static final long REPAIR_INTERVAL_NS = 250_000_000;
 
   /** Another member on this host. */
@@ -64,6 +64,7 @@ final class SiblingRings {
     private int wokenSleepNumber;
     private long observedDeadlineNs;
     private long nextProbeNs;
+    private long probeIntervalNs;
     private boolean hasEnded;
 
     Sibling(Peer peer, RingReader reader) {
@@ -80,8 +81,8 @@ final class SiblingRings {
       return (reader.getStatus() & DIRECT_ROUTES) != 0;
     }
 
-    boolean isLive(long nowNs) {
-      return !hasEnded && reader.getHeartbeatDeadlineNs() > nowNs;
+    boolean isLive(long nowNs, long minDeadlineNs) {
+      return !hasEnded && Math.max(reader.getHeartbeatDeadlineNs(), minDeadlineNs) > nowNs;
     }
 
     boolean isLoaded() {
@@ -152,15 +153,18 @@ final class SiblingRings {
 
   /**
    * Returns whether the process of a live {@code sibling} has ended. The kernel is asked once its
-   * heartbeat stops changing, so a crash need not wait for a timeout that covers lateness.
+   * heartbeat has not changed for {@code silenceNs}, and then at doubling intervals, so a crash
+   * need not wait for a timeout that covers lateness.
    */
-  boolean detectEnd(Sibling sibling, long nowNs) {
+  boolean detectEnd(Sibling sibling, long nowNs, long silenceNs) {
     long deadlineNs = sibling.reader.getHeartbeatDeadlineNs();
     if (deadlineNs != sibling.observedDeadlineNs) {
       sibling.observedDeadlineNs = deadlineNs;
-      sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+      sibling.probeIntervalNs = Math.max(MIN_PROBE_INTERVAL_NS, silenceNs);
+      sibling.nextProbeNs = nowNs + sibling.probeIntervalNs;
     } else if (nowNs >= sibling.nextProbeNs) {
-      sibling.nextProbeNs = nowNs + PROBE_INTERVAL_NS;
+      sibling.probeIntervalNs *= 2;
+      sibling.nextProbeNs = nowNs + sibling.probeIntervalNs;
       sibling.hasEnded = rings.hasWriterEnded(sibling.memberId);
     }
     return sibling.hasEnded;

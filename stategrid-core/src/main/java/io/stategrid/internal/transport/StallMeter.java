@@ -2,7 +2,7 @@ package io.stategrid.internal.transport;
 
 /** Measures the share of recent time in which one neighbour's newest heartbeat was overdue. */
 final class StallMeter {
-  /** Beyond the link's usual delay; several times the longest default tick. */
+  /** Beyond the link's usual delay; several times a tick of 5 ms. */
   private static final long OVERDUE_AGE_NS = 18_000_000;
 
   private static final double TIME_CONSTANT_NS = 2e9;

@@ -85,7 +85,7 @@ final class LinkMeterTest {
   }
 
   private static UnsafeBuffer createHead(LinkMeter source, int length) {
-    UnsafeBuffer head = new UnsafeBuffer(new byte[PacketFormat.UNREACHABLE_OFFSET]);
+    UnsafeBuffer head = new UnsafeBuffer(new byte[PacketFormat.REPORTS_OFFSET]);
     source.writeHead(head, length);
     return head;
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.stategrid.FanOut;
 import io.stategrid.internal.cluster.Symptom;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +144,43 @@ class ReroutingTest {
   }
 
   @Test
+  void siblingReplacesRelayThatCannotSendOnceAndYieldsAfterwards() {
+    TestNetwork network = TestNetwork.createCluster(9, 2, FanOut.TWO_HOP);
+    TestProcess relay = network.processes.getFirst();
+    network.isCut = (source, _) -> source.equals(relay);
+    network.runTicks(2000);
+    assertFalse(relay.transport.isRelay());
+    assertEquals(1, network.processes.get(1).getCounter("relay_takeovers"));
+    assertAllConnected(network, network.processes);
+
+    network.isCut = (_, _) -> false;
+    network.runTicks(120);
+    assertTrue(relay.transport.isRelay());
+    assertAllConnected(network, network.processes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 150, 900})
+  void pauseOfWholeHostDoesNotReplaceRelay(int tickCount) {
+    TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
+    TestProcess relay = network.processes.getFirst();
+    TestProcess sibling = network.processes.get(1);
+    relay.transport.setRelayRequired(true);
+    network.runTicks(2);
+    relay.isPaused = true;
+    pauseProcess(network, sibling, tickCount);
+    network.runTicks(5);
+    relay.isPaused = false;
+    network.runTicks(100);
+    assertEquals(0, sibling.getCounter("relay_takeovers"));
+
+    relay.isPaused = true;
+    pauseProcess(network, sibling, tickCount);
+    network.runTicks(250);
+    assertTrue(sibling.transport.isRelay(), "the relay alone has stayed paused");
+  }
+
+  @Test
   void formerRelayThatReceivesNothingDoesNotDisturbRoutes() {
     TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();
@@ -213,22 +251,24 @@ class ReroutingTest {
     assertEquals(3, countRelays(network));
   }
 
-  @Test
-  void pauseOfRelayNeitherLosesNorDuplicatesOutboundMessages() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pauseOfEitherRelayCausesNeitherLossNorGap(int hostIndex) {
     TestNetwork network = TestNetwork.createCluster(2, 3, FanOut.DIRECT);
     TestProcess source = network.processes.get(2);
     TestProcess target = network.processes.getLast();
     for (int value = 0; value < 40; value++) {
-      network.processes.getFirst().isPaused = value < 30;
+      network.processes.get(3 * hostIndex).isPaused = value >= 3 && value < 30;
       source.sendValue(target, value);
       source.broadcastValue(100 + value);
       network.runTicks(1);
+      countValuesWithoutGap(target, 0);
+      countValuesWithoutGap(target, 100);
     }
     network.runTicks(6);
-    for (int value = 0; value < 40; value++) {
-      assertEquals(1, target.countMessages(source, value), "message " + value);
-      assertEquals(1, target.countMessages(source, 100 + value), "broadcast " + value);
-    }
+    assertEquals(40, countValuesWithoutGap(target, 0));
+    assertEquals(40, countValuesWithoutGap(target, 100));
+    assertTrue(target.messages.size() <= 120, "messageCount=" + target.messages.size());
   }
 
   @ParameterizedTest
@@ -285,6 +325,19 @@ class ReroutingTest {
     network.addProcess(network.createHost(-5));
     network.publishPeers();
     assertAllConnected(network, network.processes);
+  }
+
+  /** Asserts that the received values from {@code first} to {@code first + 99} are consecutive. */
+  private static int countValuesWithoutGap(TestProcess target, long first) {
+    List<Long> values =
+        target.messages.stream()
+            .map(TestProcess.Message::value)
+            .filter(value -> value >= first && value < first + 100)
+            .sorted()
+            .distinct()
+            .toList();
+    assertEquals(LongStream.range(first, first + values.size()).boxed().toList(), values);
+    return values.size();
   }
 
   private static void pauseProcess(TestNetwork network, TestProcess process, int tickCount) {

@@ -47,9 +47,6 @@ class OpenOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 249: a two-hop route stays on a cut link if its other neighbour is cut off too",
-      withExceptions = AssertionFailedError.class)
   void twoCutLinksOfOneHostHaveDetours() {
     for (int first = 0; first < 5; first++) {
       for (int second = 0; second < first; second++) {

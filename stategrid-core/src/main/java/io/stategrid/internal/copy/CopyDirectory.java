@@ -46,6 +46,7 @@ final class CopyDirectory {
   private final LongHashSet closedIds = new LongHashSet();
 
   private final WriterTimeout writerTimeout = new WriterTimeout();
+  private boolean wasOwnLeader;
   private @Nullable History history;
   private long key;
   private long expectedWriterId;
@@ -150,6 +151,11 @@ final class CopyDirectory {
   /** Follows {@link #refreshCopies}; {@code wasPaused} says that this process has paused since. */
   void observeLeader(boolean wasPaused, long elapsedNs) {
     KnownCopy leader = findLeader();
+    boolean isOwnLeader = leader != null && leader.memory != null;
+    if (wasPaused && wasOwnLeader && !isOwnLeader) {
+      writerTimeout.recordExpiry(); // The siblings have counted it while this process was paused.
+    }
+    wasOwnLeader = isOwnLeader;
     writerTimeout.recordInterval(
         !wasPaused && leader != null && leader.isReady() && !leader.isPausing(), elapsedNs);
   }

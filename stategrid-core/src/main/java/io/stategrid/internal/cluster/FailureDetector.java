@@ -45,6 +45,12 @@ final class FailureDetector {
   /** A member that is silent for less than this keeps its share of the partitions and its vote. */
   private static final long REPLACEMENT_DELAY_NS = 600_000_000;
 
+  /**
+   * A starved host's members are often silent. It has no primary role and no vote, so nothing waits
+   * for the verdict, and each false one would cost every process two cluster states.
+   */
+  private static final long STARVED_TIMEOUT_NS = 3_000_000_000L;
+
   private static final long MIN_DOWN_TIMEOUT_NS = 250_000_000;
   private static final long MIN_EXPIRY_TIMEOUT_NS = 5_000_000_000L;
   private static final long RESPONSE_SLACK_NS = 20_000_000;
@@ -243,12 +249,12 @@ final class FailureDetector {
   }
 
   boolean isDown(long memberId) {
-    return nowNs - getHistory(memberId).contactNs > getDownTimeoutNs();
+    return nowNs - getHistory(memberId).contactNs > extendIfStarved(memberId, getDownTimeoutNs());
   }
 
   /** Returns whether the member has been silent for so long that its roles move for good. */
   boolean isReplaceable(long memberId) {
-    return nowNs - getHistory(memberId).contactNs > getReplacementTimeoutNs();
+    return nowNs - getHistory(memberId).contactNs > extendIfStarved(memberId, getReplacementTimeoutNs());
   }
 
   boolean isExpired(long memberId) {
@@ -449,6 +455,10 @@ final class FailureDetector {
 
   private long getDownTimeoutNs() {
     return Math.max(MIN_DOWN_TIMEOUT_NS, 7 * intervalNs / 2) + getAccusationDelayNs();
+  }
+
+  private long extendIfStarved(long memberId, long timeoutNs) {
+    return hostHealth.isStarved(memberId) ? Math.max(timeoutNs, STARVED_TIMEOUT_NS) : timeoutNs;
   }
 
   private long getReplacementTimeoutNs() {

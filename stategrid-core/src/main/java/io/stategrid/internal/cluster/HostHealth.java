@@ -84,6 +84,13 @@ final class HostHealth {
     return stallScores.isStalling(member.hostName());
   }
 
+  /** Returns whether the member's host is slow for lack of CPU time, whatever else it suffers. */
+  boolean isStarved(long memberId) {
+    SlowHost verdict = findVerdict(memberId);
+    return verdict != null
+        && (verdict.symptom() == Symptom.STALLS || stallScores.isStarved(verdict.hostName()));
+  }
+
   boolean isImpaired(long memberId) {
     SlowHost verdict = findVerdict(memberId);
     return verdict != null && verdict.isImpaired();

@@ -22,7 +22,6 @@ final class LinkReporter {
     quality = current;
     Symptom.PACKET_LOSS.addReport(sink, current.lossPercent());
     Symptom.LINK_DELAY.addReport(sink, current.delayMs());
-    Symptom.STALLS.addReport(sink, current.stallPercent());
   }
 
   /** Returns the hosts whose links carry no long packets. Any thread may call it. */

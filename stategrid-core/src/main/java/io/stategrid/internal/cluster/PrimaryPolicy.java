@@ -105,7 +105,7 @@ final class PrimaryPolicy {
 
   /** Returns why {@code candidate} should replace a running primary, or null if it should not. */
   @Nullable Reason findGain(int partitionId, Member primary, Member candidate) {
-    if (detector.isQuarantined(candidate.memberId())) {
+    if (detector.isQuarantined(candidate.memberId()) || detector.getHostHealth().isStalling(candidate)) {
       return null;
     }
     if (detector.isSlow(primary.memberId())) {

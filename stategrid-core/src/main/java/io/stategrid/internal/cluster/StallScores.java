@@ -19,8 +19,8 @@ final class StallScores {
   private static final double MAX_SCORE = 25;
 
   /**
-   * The limits hold up to this many hosts, and then grow with the square root of their number. A
-   * larger cluster has a longer release delay, more bursts, and more processes that a move disturbs.
+   * {@link #MAX_SCORE} holds up to this many hosts, and then grows with the square root of their number. A
+   * larger cluster has more bursts, and more processes that a move disturbs.
    */
   private static final double REFERENCE_HOST_COUNT = 10;
 
@@ -43,7 +43,7 @@ final class StallScores {
     double elapsedSeconds = (nowNs - updateTimeNs) / 1e9;
     updateTimeNs = nowNs;
     sizeFactor = Math.max(1, Math.sqrt(percentsByHost.size() / REFERENCE_HOST_COUNT));
-    double usualPercent = sizeFactor * TOLERATED_PERCENT + MEDIAN_FACTOR * medianPercent;
+    double usualPercent = TOLERATED_PERCENT + MEDIAN_FACTOR * medianPercent;
     hostsByName.keySet().retainAll(percentsByHost.keySet());
     percentsByHost.forEach((hostName, percent) -> {
       Host host = hostsByName.computeIfAbsent(hostName, _ -> new Host());

@@ -2,6 +2,8 @@ package io.stategrid.internal.copy;
 
 import io.stategrid.ClusterStatus;
 import io.stategrid.MemberProblem;
+import io.stategrid.internal.cluster.Symptom;
+import io.stategrid.internal.stream.PercentMedian;
 import io.stategrid.internal.cluster.ReportKind;
 import io.stategrid.internal.cluster.ReportSink;
 import io.stategrid.internal.clock.ClockBounds;
@@ -35,6 +37,8 @@ public final class CopyWriter {
 
   private static final int PROMOTION_LEADS_PER_TICK = 4;
 
+  private static final long OVERDUE_SURVEY_INTERVAL_NS = 200_000_000;
+
   private final MemberContext context;
   private final CopyMemory memory;
   private final WriteBatch writeBatch;
@@ -42,7 +46,10 @@ public final class CopyWriter {
   private final FetchScheduler fetchScheduler;
   private final Long2ObjectHashMap<FrameAgeMonitor> monitors = new Long2ObjectHashMap<>();
   private @Nullable CopyImporter importer;
+  private final PercentMedian overdueMedian = new PercentMedian();
   private boolean isReportingFrameAge;
+  private int overduePercent;
+  private long nextOverdueSurveyNs = Long.MIN_VALUE;
   private boolean isCatchingUp;
   private long lastPromotionNs;
 
@@ -191,8 +198,19 @@ public final class CopyWriter {
     }
   }
 
-  /** Reports the partitions whose frames have stopped, so that a mute primary is replaced. */
+  /**
+   * Reports the partitions whose frames have stopped, so that a mute primary is replaced, and
+   * whether most frames are late here, so that this host gets no primary role.
+   */
   void collectReports(ReportSink sink) {
+    if (context.getNowNs() >= nextOverdueSurveyNs) {
+      nextOverdueSurveyNs = context.getNowNs() + OVERDUE_SURVEY_INTERVAL_NS;
+      for (FrameAgeMonitor monitor : monitors.values()) {
+        monitor.addOverduePercent(overdueMedian);
+      }
+      overduePercent = overdueMedian.takeMedian();
+    }
+    Symptom.STALLS.addReport(sink, overduePercent);
     for (int partitionId = 0; partitionId < copies.length; partitionId++) {
       if (copies[partitionId].getStallMonitor().hasSilentPrimary()) {
         sink.addReport(ReportKind.FRAMES_MISSING, partitionId, 0, 0, 0);

@@ -322,7 +322,10 @@ public final class PartitionAgent {
     }
     Symptom.COMMIT_STALL.addReport(sink, commitStallNs / 1_000_000);
     // An owner that loads snapshots runs cold code, which says nothing about its host.
-    Symptom.STALLS.addReport(sink, isLoading || !hasAssignment() ? 0 : saturation.getStallPercent());
+    if (hasAssignment()) {
+      int stallPercent = isLoading ? 0 : saturation.getStallPercent();
+      Symptom.STALLS.addReport(sink, Math.max(stallPercent, releaseDelayPolicy.getOverduePercent()));
+    }
   }
 
   /** Returns a count that rises while the snapshots progress that a leave may wait for. */

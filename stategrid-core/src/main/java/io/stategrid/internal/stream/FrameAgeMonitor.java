@@ -10,8 +10,10 @@ import io.stategrid.internal.protocol.MessageType;
  * but two of the recent windows: a single pause of either side has no effect. Nor does it exceed
  * the greatest age of the latest few, so the delay falls soon after a burst.
  *
+ * <p>It also measures the share of the time in which no release delay would have covered the age.
+ *
  * <pre>
- * FRAME_AGE: neededDelayNs i64
+ * FRAME_AGE: neededDelayNs i64, overduePercent u8
  * </pre>
  */
 public final class FrameAgeMonitor {
@@ -28,6 +30,11 @@ public final class FrameAgeMonitor {
   /** An age that has changed by this fraction is reported at once. */
   private static final int AGE_PER_REPORTED_CHANGE = 4;
 
+  private static final double OVERDUE_TIME_CONSTANT_NS = 1e9;
+
+  /** A single pause, as for a garbage collection, predicts no further stalls. */
+  private static final long MAX_COUNTED_OVERDUE_NS = 100_000_000;
+
   private final MemberContext context;
   private final long primaryMemberId;
   private final long stalenessNs;
@@ -40,6 +47,8 @@ public final class FrameAgeMonitor {
   private long greatestAgeNs;
   private long lastAgeNs;
   private long lastSendTimeNs;
+  private long lastReceiveTimeNs;
+  private double overdueShare;
 
   public FrameAgeMonitor(MemberContext context, long primaryMemberId, long stalenessNs) {
     this.context = context;
@@ -62,7 +71,9 @@ public final class FrameAgeMonitor {
         greatestAgeNs = Math.max(greatestAgeNs, ageNs);
       }
       lastAgeNs = ageNs;
+      recordOverdueTime(ageNs, nowNs - lastReceiveTimeNs);
     }
+    lastReceiveTimeNs = nowNs;
     lastSendTimeNs = sendTimeNs;
     if (nowNs > windowEndNs) {
       windowIndex = (windowIndex + 1) % WINDOW_COUNT;
@@ -73,6 +84,27 @@ public final class FrameAgeMonitor {
     }
   }
 
+  /** Adds the overdue share to {@code median}, unless the heartbeats have ended. */
+  public void addOverduePercent(PercentMedian median) {
+    if (context.getNowNs() - lastReceiveTimeNs < OVERDUE_TIME_CONSTANT_NS) {
+      median.addSample(getOverduePercent());
+    }
+  }
+
+  private int getOverduePercent() {
+    return (int) (100 * overdueShare);
+  }
+
+  private void recordOverdueTime(long ageNs, long gapNs) {
+    long overdueNs =
+        Math.clamp(
+            ageNs - ReleaseDelayPolicy.computeMaxCoveredAgeNs(context),
+            0,
+            Math.clamp(gapNs, 0, MAX_COUNTED_OVERDUE_NS));
+    overdueShare *= Math.max(0, 1 - gapNs / OVERDUE_TIME_CONSTANT_NS);
+    overdueShare += overdueNs / OVERDUE_TIME_CONSTANT_NS;
+  }
+
   private void sendReportIfDue(long nowNs) {
     long ageNs = selectCoveredAgeNs();
     if (nowNs >= nextReportNs
@@ -80,7 +112,7 @@ public final class FrameAgeMonitor {
       reportedAgeNs = ageNs;
       nextReportNs = nowNs + REPORT_INTERVAL_NS;
       long neededDelayNs = ageNs + ageNs / AGE_PER_MARGIN - stalenessNs;
-      context.getWriter().begin(MessageType.FRAME_AGE).putLong(neededDelayNs).send(primaryMemberId);
+      context.getWriter().begin(MessageType.FRAME_AGE).putLong(neededDelayNs).putByte((byte) getOverduePercent()).send(primaryMemberId);
     }
   }
 

@@ -26,6 +26,7 @@ public final class ReleaseDelayPolicy {
   /** The newest FRAME_AGE of one member. */
   private static final class Report {
     long neededDelayNs;
+    int overduePercent;
     long expiryRunTimeNs;
   }
 
@@ -34,8 +35,10 @@ public final class ReleaseDelayPolicy {
   private final boolean isAdaptive;
   private final long fixedLeaseNs;
   private final Long2ObjectHashMap<Report> reports = new Long2ObjectHashMap<>();
+  private final PercentMedian overdueMedian = new PercentMedian();
   private long[] sortedDelaysNs = new long[0];
   private long delayNs;
+  private int overduePercent;
   private long nextUpdateNs;
 
   public ReleaseDelayPolicy(MemberContext context) {
@@ -51,11 +54,16 @@ public final class ReleaseDelayPolicy {
   /** Handles FRAME_AGE. */
   public void onReport(long memberId, MessageReader reader) {
     long neededDelayNs = Math.clamp(reader.getLong(), 0, getMaxDelayNs());
-    if (isAdaptive) {
-      Report report = reports.computeIfAbsent(memberId, (long _) -> new Report());
-      report.neededDelayNs = neededDelayNs;
-      report.expiryRunTimeNs = context.getRunTimeNs() + REPORT_LIFETIME_NS;
-    }
+    int reportedPercent = reader.getByte();
+    Report report = reports.computeIfAbsent(memberId, (long _) -> new Report());
+    report.neededDelayNs = neededDelayNs;
+    report.overduePercent = reportedPercent;
+    report.expiryRunTimeNs = context.getRunTimeNs() + REPORT_LIFETIME_NS;
+  }
+
+  /** Returns the share of the time in which no delay could have kept most copies fresh. */
+  public int getOverduePercent() {
+    return overduePercent;
   }
 
   public long getDelayNs() {
@@ -71,13 +79,21 @@ public final class ReleaseDelayPolicy {
     return isAdaptive ? getMaxDelayNs() : delayNs;
   }
 
+  /** Returns the age of frames beyond which neither a fixed nor an adaptive delay helps. */
+  static long computeMaxCoveredAgeNs(MemberContext context) {
+    Duration fixed = context.getConfig().getReleaseDelay();
+    return Math.max(computeMaxAdaptiveNs(context), fixed == null ? 0 : fixed.toNanos());
+  }
+
+  private static long computeMaxAdaptiveNs(MemberContext context) {
+    return Math.clamp(
+        MAX_DELAY_TICK_COUNT * context.getTickIntervalNs(),
+        MAX_ADAPTIVE_DELAY_NS,
+        4 * MAX_ADAPTIVE_DELAY_NS);
+  }
+
   private long getMaxDelayNs() {
-    long maxDelayNs =
-        Math.clamp(
-            MAX_DELAY_TICK_COUNT * context.getTickIntervalNs(),
-            MAX_ADAPTIVE_DELAY_NS,
-            4 * MAX_ADAPTIVE_DELAY_NS);
-    return Math.min(maxDelayNs, fixedLeaseNs - 2 * context.getTickIntervalNs());
+    return Math.min(computeMaxAdaptiveNs(context), fixedLeaseNs - 2 * context.getTickIntervalNs());
   }
 
   private void updateDelay() {
@@ -91,9 +107,11 @@ public final class ReleaseDelayPolicy {
         iterator.remove();
       } else {
         sortedDelaysNs[count++] = report.neededDelayNs;
+        overdueMedian.addSample(report.overduePercent);
       }
     }
-    if (count > 0) {
+    overduePercent = overdueMedian.takeMedian();
+    if (isAdaptive && count > 0) {
       Arrays.sort(sortedDelaysNs, 0, count);
       int uncoveredCount = Math.max(MAX_UNCOVERED_COUNT, count / 16);
       delayNs = sortedDelaysNs[Math.max((count - 1) * 2 / 3, count - 1 - uncoveredCount)];

@@ -21,11 +21,11 @@ final class FailoverTest {
     long primaryCount = cluster.countPrimaries(slowNode);
     long replicaCount = cluster.countReplicas(slowNode);
 
-    cluster.transports.get(slowNode.address).isHostSlow = true;
+    slowNode.stallPercent = 20;
     cluster.waitUntil(() -> cluster.countPrimaries(slowNode) == 0, 10_000);
     assertEquals(replicaCount, cluster.countReplicas(slowNode));
 
-    cluster.transports.get(slowNode.address).isHostSlow = false;
+    slowNode.stallPercent = 0;
     cluster.runFor(5000);
     assertEquals(0, cluster.countPrimaries(slowNode));
     cluster.waitUntil(() -> cluster.countPrimaries(slowNode) == primaryCount, 20_000);
@@ -179,7 +179,7 @@ final class FailoverTest {
     FakeCluster cluster = FakeCluster.startCluster(8, 1);
     List<ReplicaSet> sets = cluster.getNewestSets();
     for (Node node : cluster.processes.subList(0, 6)) {
-      cluster.transports.get(node.address).isHostSlow = true;
+      node.stallPercent = 20;
       cluster.runFor(300);
     }
     cluster.runFor(10_000);

@@ -61,6 +61,7 @@ final class FakeCluster {
     /** The member whose frames this process reports as missing. */
     long silentMemberId;
 
+    int stallPercent;
     boolean isBusy;
     boolean isCongested;
 

@@ -106,6 +106,7 @@ final class FakeDataPlane implements DataPlane {
         sink.addReport(ReportKind.FRAMES_MISSING, partitionId, 0, 0, 0);
       }
     }
+    Symptom.STALLS.addReport(sink, process.stallPercent);
     if (process.hasLateSaves) {
       Symptom.SAVE_DELAY.addReport(sink, 400);
     }

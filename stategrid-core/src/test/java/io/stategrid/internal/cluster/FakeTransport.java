@@ -25,7 +25,6 @@ final class FakeTransport implements Transport {
   private final long hostInstanceId;
   private final ArrayDeque<Datagram> inbox = new ArrayDeque<>();
   private List<Peer> peers = List.of();
-  boolean isHostSlow;
   LinkQuality linkQuality = LinkQuality.PERFECT;
   private InetSocketAddress sourceAddress;
   private long inboxByteCount;
@@ -134,7 +133,7 @@ final class FakeTransport implements Transport {
 
   @Override
   public LinkQuality getLinkQuality() {
-    return isHostSlow ? new LinkQuality(0, 0, 20, List.of()) : linkQuality;
+    return linkQuality;
   }
 
   @Override

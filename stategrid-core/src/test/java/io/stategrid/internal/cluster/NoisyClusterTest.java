@@ -1,14 +1,15 @@
 package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.cluster.FakeCluster.Node;
-import io.stategrid.internal.transport.LinkQuality;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -24,11 +25,11 @@ final class NoisyClusterTest {
   private static final int HOST_COUNT = 60;
   private static final int SAMPLE_MS = 2_000;
 
-  /** All virtual machines started their processes and loaded the rows in this time. */
-  private static final int STARTUP_SAMPLE_COUNT = 24;
+  private record Change(int sampleIndex, int oldHostIndex) {}
 
   private final FakeCluster cluster = new FakeCluster(1, HOST_COUNT, 1);
   private final List<String> traces = readTraces();
+  private final List<Change> changes = new ArrayList<>();
   private int sampleIndex;
 
   NoisyClusterTest() throws IOException {
@@ -37,56 +38,60 @@ final class NoisyClusterTest {
   }
 
   @Test
-  void stealTimeMovesAtMostTwoPrimariesAMinute() {
-    int startupCount = replayTraces(STARTUP_SAMPLE_COUNT, _ -> 0);
-    int changeCount = replayTraces(64, _ -> 0);
+  void onlyHostsThatAreStarvedForSecondsLosePrimaries() {
+    replayTraces(traces.getFirst().length(), this::getTracePercent);
 
-    System.out.printf("primary changes: startupCount=%d changeCount=%d%n", startupCount, changeCount);
-    assertTrue(changeCount <= 4, "changeCount=" + changeCount + " in 128 s");
+    assertFalse(changes.isEmpty());
+    for (Change change : changes) {
+      String recentTrace =
+          traces
+              .get(change.oldHostIndex())
+              .substring(Math.max(0, change.sampleIndex() - 9), change.sampleIndex() + 1);
+      assertTrue(recentTrace.chars().filter(digit -> digit > '5').count() >= 3, change::toString);
+    }
+    System.out.println("primary changes: " + changes);
   }
 
   @Test
   void starvedHostsLoseTheirPrimariesWithinSecondsAndGetNoneBack() {
     List<Node> starved = IntStream.of(0, 1, 20, 21, 40).mapToObj(cluster::getPrimary).toList();
-    ToIntFunction<Node> extraPercent = process -> starved.contains(process) ? 30 : 0;
+    ToIntFunction<Node> percent = process -> starved.contains(process) ? 30 : getTracePercent(process);
 
-    replayTraces(3, extraPercent);
+    replayTraces(3, percent);
     while (sampleIndex < 60) {
       assertEquals(0, starved.stream().mapToLong(cluster::countPrimaries).sum());
-      replayTraces(1, extraPercent);
+      replayTraces(1, percent);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {15, 40})
-  void equalShortageOfCpuTimeMovesNothing(int stallPercent) {
-    assertEquals(0, replayTraces(30, _ -> stallPercent));
+  @ValueSource(ints = {5, 15, 40})
+  void equalShortageOfCpuTimeMovesNothing(int meanPercent) {
+    replayTraces(30, _ -> cluster.random.nextInt(2 * meanPercent));
+
+    assertEquals(List.of(), changes);
   }
 
-  /** Returns the number of primary changes. */
-  private int replayTraces(int sampleCount, ToIntFunction<Node> extraPercent) {
-    int changeCount = 0;
+  private void replayTraces(int sampleCount, ToIntFunction<Node> percent) {
     for (int endIndex = sampleIndex + sampleCount; sampleIndex < endIndex; sampleIndex++) {
-      for (Node process : cluster.processes) {
-        int stealPercent = 5 * (traces.get(process.hostIndex).charAt(sampleIndex) - '0');
-        int stallPercent = convertToStallPercent(stealPercent) + extraPercent.applyAsInt(process);
-        process.transport.linkQuality = new LinkQuality(0, 0, stallPercent, List.of());
-      }
+      cluster.processes.forEach(process -> process.stallPercent = percent.applyAsInt(process));
       for (int elapsedMs = 0; elapsedMs < SAMPLE_MS; elapsedMs += 100) {
         List<Node> previous = listPrimaries();
         cluster.runFor(100);
         List<Node> current = listPrimaries();
         for (int partitionId = 0; partitionId < HOST_COUNT; partitionId++) {
-          changeCount += previous.get(partitionId).equals(current.get(partitionId)) ? 0 : 1;
+          if (!previous.get(partitionId).equals(current.get(partitionId))) {
+            changes.add(new Change(sampleIndex, previous.get(partitionId).hostIndex));
+          }
         }
       }
     }
-    return changeCount;
   }
 
-  /** In that run, hosts with 30 to 45% of steal time reported stalls of 6 to 34%. */
-  private static int convertToStallPercent(int stealPercent) {
-    return stealPercent * stealPercent / 80;
+  /** In such runs, a host's stale reads began near 30% of steal time, and reached half at 40%. */
+  private int getTracePercent(Node process) {
+    int stealPercent = 5 * (traces.get(process.hostIndex).charAt(sampleIndex) - '0');
+    return Math.max(0, 3 * (stealPercent - 25));
   }
 
   private List<Node> listPrimaries() {

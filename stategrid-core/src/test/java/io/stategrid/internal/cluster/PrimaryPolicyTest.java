@@ -80,7 +80,7 @@ final class PrimaryPolicyTest {
 
   @Test
   void relievesBackupThatIsSaturatedByPartitionsOfSlowHost() {
-    cluster.transports.get(owner.address).isHostSlow = true;
+    owner.stallPercent = 20;
     cluster.waitUntil(() -> cluster.countPrimaries(owner) == 0, 10_000);
     Node successor = cluster.getPrimary(5);
 
@@ -94,10 +94,10 @@ final class PrimaryPolicyTest {
   void shiftsOutlastAvoidanceOfSlowHost() {
     owner.capacity = 3_500;
     cluster.runFor(2_000);
-    cluster.transports.get(owner.address).isHostSlow = true;
+    owner.stallPercent = 20;
     cluster.waitUntil(() -> cluster.countPrimaries(owner) == 0, 10_000);
 
-    cluster.transports.get(owner.address).isHostSlow = false;
+    owner.stallPercent = 0;
     assertEquals(3, measurePeakPrimaryCount(30_000));
   }
 

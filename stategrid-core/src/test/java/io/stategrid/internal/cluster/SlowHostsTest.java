@@ -46,6 +46,20 @@ final class SlowHostsTest {
   }
 
   @Test
+  void pausesOfStarvedHostChangeNoMembership() {
+    setSlow(second, true);
+    cluster.runFor(5_000);
+    List<Member> members = cluster.getState().members();
+
+    second.pauseEndMs = cluster.nowMs + 1_000;
+    cluster.runFor(990);
+    assertEquals(members, cluster.getState().members());
+
+    second.kill();
+    cluster.waitUntil(() -> !cluster.getState().findMember(second.memberId).isRunning(), 2_100);
+  }
+
+  @Test
   void primaryIsReplacedOnlyIfMostHostsLackItsFrames() {
     second.silentMemberId = first.memberId;
     cluster.runFor(5_000);
@@ -60,6 +74,6 @@ final class SlowHostsTest {
   }
 
   private void setSlow(Node process, boolean isSlow) {
-    cluster.transports.get(process.address).isHostSlow = isSlow;
+    process.stallPercent = isSlow ? 20 : 0;
   }
 }

@@ -39,13 +39,13 @@ class ReleaseDelayPolicyTest {
 
   /** Repeats a report of each member for {@code durationMs}, and returns the delay in ms. */
   private long receiveReports(long durationMs, long... neededDelaysMs) {
-    UnsafeBuffer message = new UnsafeBuffer(new byte[Long.BYTES]);
+    UnsafeBuffer message = new UnsafeBuffer(new byte[Long.BYTES + 1]);
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5) {
       nowNs += 5 * MILLISECOND_NS;
       context.advanceTime(5 * MILLISECOND_NS);
       for (int index = 0; index < neededDelaysMs.length; index++) {
         message.putLong(0, neededDelaysMs[index] * MILLISECOND_NS);
-        policy.onReport(index + 1, new MessageReader(1).wrap(message, 0, Long.BYTES));
+        policy.onReport(index + 1, new MessageReader(1).wrap(message, 0, message.capacity()));
       }
     }
     return policy.getDelayNs() / MILLISECOND_NS;

@@ -156,6 +156,29 @@ class SlowHostTest {
     }
   }
 
+  /** Its ticks are punctual and its shortest delay is normal, so only the frames' ages show it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostWhosePacketsAreOftenLateLosesItsPrimaries(boolean isInbound) {
+    try (CounterCluster grid = startCluster()) {
+      SimulatedProcess slow = grid.getPrimary();
+      Scheduler scheduler = grid.cluster.getScheduler();
+      grid.cluster
+          .getNetwork()
+          .delayPackets(
+              packet ->
+                  packet.isRemote()
+                      && slow.equals(isInbound ? packet.target() : packet.source())
+                      && scheduler.getNowNs() % 100_000_000 < 45_000_000,
+              50_000_000);
+
+      grid.cluster.runFor(Duration.ofSeconds(4));
+
+      assertTrue(listVerdicts(slow).getFirst().contains("it stalls"), listVerdicts(slow)::toString);
+      assertFalse(listPrimaryIds(slow).contains(slow.getNode().getMemberId()));
+    }
+  }
+
   @Test
   void stallingHostDividesItsPrimariesBetweenItsBackups() {
     try (CounterCluster grid = startCluster()) {

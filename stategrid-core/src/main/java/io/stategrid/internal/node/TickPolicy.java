@@ -6,6 +6,7 @@ import io.stategrid.internal.cluster.Member;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.config.TimingLimits;
 import io.stategrid.internal.transport.HostLayout;
+import io.stategrid.internal.transport.Peer;
 import io.stategrid.internal.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +65,12 @@ final class TickPolicy {
   }
 
   void setMembers(List<Member> members) {
-    long hostCount = members.stream().mapToLong(Member::hostInstanceId).distinct().count();
+    long hostCount = 
+        members.stream()
+            .filter(member -> !member.hostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX))
+            .mapToLong(Member::hostInstanceId)
+            .distinct()
+            .count();
     sizeIntervalNs =
         Math.max(
             members.size() * INTERVAL_PER_MEMBER_NS,

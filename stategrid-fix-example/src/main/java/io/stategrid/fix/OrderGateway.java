@@ -37,7 +37,7 @@ public final class OrderGateway implements AutoCloseable {
   /** Has a thread for each task, because each may wait for the grid. */
   private final ScheduledExecutorService pollExecutor =
       Executors.newScheduledThreadPool(
-          5, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
+          6, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
 
   private boolean isClosed;
 
@@ -58,14 +58,15 @@ public final class OrderGateway implements AutoCloseable {
     FixSession session = new FixSession();
     OrderIndex orders = new OrderIndex(sessionId.toString());
     books = new SessionBooks(risk, session, gatewaySettings.books());
-    ReportHandler reports = new ReportHandler(risk, books, orders, pipeline);
+    LagMonitor lags = new LagMonitor(risk, session, books.getBooks());
+    ReportHandler reports = new ReportHandler(risk, books, orders, pipeline, lags);
     StatementApplier applier = new StatementApplier(risk, books, orders, pipeline);
     StatementRequester statements =
         new StatementRequester(risk, session, books, applier, gatewaySettings.statementTimeout());
     SessionHandler handler = new SessionHandler(session, books, reports, statements);
     HeartbeatMonitor heartbeats =
         new HeartbeatMonitor(session, gatewaySettings.getHeartbeatInterval(settings));
-    sender = new OrderSender(risk, session, books, orders, reports);
+    sender = new OrderSender(risk, session, books, orders, reports, lags);
     initiator =
         new SocketInitiator(
             handler,
@@ -91,6 +92,7 @@ public final class OrderGateway implements AutoCloseable {
     scheduleTask(session::writeSavedNumber, STORE_INTERVAL);
     scheduleTask(heartbeats::pollHeartbeat, HEARTBEAT_POLL_INTERVAL);
     scheduleTask(handler::pollLeases, POLL_INTERVAL);
+    scheduleTask(lags::pollLag, LagMonitor.POLL_INTERVAL);
     scheduleTask(
         () -> {
           gapMonitor.pollGap();

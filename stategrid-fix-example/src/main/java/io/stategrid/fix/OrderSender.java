@@ -25,6 +25,7 @@ final class OrderSender implements AutoCloseable {
   private final SessionBooks books;
   private final OrderIndex orders;
   private final ReportHandler reports;
+  private final LagMonitor lags;
 
   /** The ClOrdIDs of the orders that are neither sent nor released yet. */
   private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
@@ -39,12 +40,14 @@ final class OrderSender implements AutoCloseable {
       FixSession session,
       SessionBooks books,
       OrderIndex orders,
-      ReportHandler reports) {
+      ReportHandler reports,
+      LagMonitor lags) {
     this.risk = risk;
     this.session = session;
     this.books = books;
     this.orders = orders;
     this.reports = reports;
+    this.lags = lags;
   }
 
   /** Repeats no failed grid call, because an order that waits for an outage has an old price. */
@@ -244,6 +247,7 @@ final class OrderSender implements AutoCloseable {
   private boolean isReconciled(long book, long generation) {
     return session.isLoggedOn()
         && books.isResumed(book, generation)
+        && !lags.hasNotice(book)
         && risk.checkBook(book) != RiskStatus.UNRECONCILED;
   }
 

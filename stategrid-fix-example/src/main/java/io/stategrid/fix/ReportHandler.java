@@ -23,11 +23,18 @@ final class ReportHandler {
   private final SessionBooks books;
   private final OrderIndex orders;
   private final ReportPipeline pipeline;
+  private final LagMonitor lags;
 
   /** The MsgSeqNum of the last report that may add to a worst case. */
   private volatile int lastRaisingNumber;
 
-  ReportHandler(RiskClient risk, SessionBooks books, OrderIndex orders, ReportPipeline pipeline) {
+  ReportHandler(
+      RiskClient risk,
+      SessionBooks books,
+      OrderIndex orders,
+      ReportPipeline pipeline,
+      LagMonitor lags) {
+    this.lags = lags;
     this.pipeline = pipeline;
     this.risk = risk;
     this.books = books;
@@ -226,13 +233,14 @@ final class ReportHandler {
     boolean wasOpen = orders.isOpen(order);
     boolean isPlain =
         !report.isLeg() && !updatedOrder.isSpread() && !report.isAmendment() && !report.isResent();
+    Booking booking = new Booking(updatedOrder, report, wasOpen);
     if (!isPlain
         || !wasOpen
         || updatedOrder.totalQuantity() > order.totalQuantity()
         || Math.abs(report.getOrderPrice()) > Math.abs(order.price())) {
       lastRaisingNumber = messageNumber;
+      booking.isRaising = true;
     }
-    Booking booking = new Booking(updatedOrder, report, wasOpen);
     booking.isLeg = report.isLeg();
     booking.isEndReported = wasOpen || (!report.isLeg() && report.isChangeOfWorkingOrder());
     if (isPlain) {
@@ -262,6 +270,8 @@ final class ReportHandler {
     private final boolean wasOpen;
     boolean isLeg;
     boolean isEndReported;
+    boolean isRaising;
+    private LagMonitor.@Nullable RaisingReport raisingReport;
 
     /** Null if only the grid knows, so that later reports must wait for its outcome. */
     @Nullable Boolean isOpenExpected;
@@ -281,6 +291,7 @@ final class ReportHandler {
 
     @Override
     public void onSubmitting() {
+      raisingReport = isRaising ? lags.addReport(order.book()) : null;
       if (isOpenExpected != null) {
         updateIndex(isOpenExpected);
       }
@@ -308,12 +319,20 @@ final class ReportHandler {
             wasOpen ? Set.of(book) : books.getBooks(),
             "status=" + outcome.status() + " after " + description);
       }
+      finishReport();
     }
 
     @Override
     public void onInvalid(RuntimeException exception) {
       books.suspendBooks(
           Set.of(order.book()), exception.getMessage() + " in report=" + description);
+      finishReport();
+    }
+
+    private void finishReport() {
+      if (raisingReport != null) {
+        raisingReport.markFinished();
+      }
     }
 
     private void updateIndex(boolean isOpen) {

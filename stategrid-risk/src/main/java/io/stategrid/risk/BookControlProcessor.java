@@ -143,7 +143,7 @@ final class BookControlProcessor {
             Math.max(stored.listingVersion(), isListing ? change.detachVersion() : 0),
             isDetaching || (stored.isDetached() && !isListing),
             stored.unmarkedPositionCount(),
-            stored.coversExposure(),
+            stored.hasLaggingSource(),
             stored.compoundingEndEpoch());
     if (!controls.needsVerification() && controls.allowanceAmount() > 0) {
       return RiskStatus.ORDER_WORKING;

@@ -28,8 +28,8 @@ import io.stategrid.Table;
  * @param listingVersion the highest {@link FirmGuard#detachVersion} at which a listing has begun
  * @param isDetached whether an operator has exempted the book from the firm's limits
  * @param unmarkedPositionCount the number of {@link UnmarkedPositions}
- * @param coversExposure whether the book has had an import or a priced trade, so that {@link
- *     RiskModel#RESERVE} counts its exposure even without an order
+ * @param hasLaggingSource whether one of the book's sources is {@linkplain Reconciler#submitLag
+ *     behind its reports}
  * @param compoundingEndEpoch the first {@code markEpoch} that no rise without a {@link
  *     MarkRises.Low} affects
  */
@@ -50,7 +50,7 @@ record BookControls(
     long listingVersion,
     boolean isDetached,
     long unmarkedPositionCount,
-    boolean coversExposure,
+    boolean hasLaggingSource,
     long compoundingEndEpoch) {
   /**
    * The greatest quantity, long or short, of the instrument that is the row key.
@@ -85,8 +85,8 @@ record BookControls(
   static final DoubleField<BookControls> EPOCH_RISE = TABLE.getSchema().getDoubleField("epochRise");
   static final LongField<BookControls> UNMARKED_COUNT =
       TABLE.getSchema().getLongField("unmarkedPositionCount");
-  static final BooleanField<BookControls> COVERS_EXPOSURE =
-      TABLE.getSchema().getBooleanField("coversExposure");
+  static final BooleanField<BookControls> HAS_LAGGING_SOURCE =
+      TABLE.getSchema().getBooleanField("hasLaggingSource");
   static final LongField<BookControls> COMPOUNDING_END_EPOCH =
       TABLE.getSchema().getLongField("compoundingEndEpoch");
   static final BooleanField<BookControls> HAS_HALTS = TABLE.getSchema().getBooleanField("hasHalts");

@@ -39,6 +39,7 @@ import io.stategrid.Table;
  * @param clockLagMs the least by which the venue's clock was behind at its last acknowledgement of
  *     a granted order, or at a later {@link Reconciler#recordVenueTime}
  * @param lastTradeTimeMs the venue's time of its newest trade, or 0
+ * @param lagNumber counts the writer's changes of {@link Reconciler#submitLag}; odd during a lag
  */
 record BookSource(
     boolean suspended,
@@ -68,7 +69,8 @@ record BookSource(
     boolean followsLoss,
     long memberId,
     long clockLagMs,
-    long lastTradeTimeMs) {
+    long lastTradeTimeMs,
+    long lagNumber) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -103,4 +105,5 @@ record BookSource(
   static final LongField<BookSource> MEMBER_ID = SCHEMA.getLongField("memberId");
   static final LongField<BookSource> CLOCK_LAG_MS = SCHEMA.getLongField("clockLagMs");
   static final LongField<BookSource> LAST_TRADE_TIME_MS = SCHEMA.getLongField("lastTradeTimeMs");
+  static final LongField<BookSource> LAG_NUMBER = SCHEMA.getLongField("lagNumber");
 }

@@ -43,7 +43,9 @@ final class BookSources {
   private BookSources() {}
 
   static boolean hasValidLease(ProcessorContext context, Row<BookLimit> limit) {
-    return getRemainingLeaseMs(context, limit) > 0;
+    return !limit.getBoolean(BookLimit.HAS_SOURCES)
+        || (getRemainingLeaseMs(context, limit) > 0
+            && !BookControls.getRow(context).getBoolean(BookControls.HAS_LAGGING_SOURCE));
   }
 
   /**
@@ -169,6 +171,23 @@ final class BookSources {
             ? context.getPartitionTimeMs() + Reconciler.LEASE_DURATION.toMillis()
             : Long.MAX_VALUE);
     saveSources(context);
+  }
+
+  /** The caller saves the sources. */
+  static void setWriter(Row<BookSource> source, long writerId) {
+    if (source.getLong(BookSource.WRITER_ID) != writerId) {
+      source.setLong(BookSource.WRITER_ID, writerId);
+      source.setLong(BookSource.LAG_NUMBER, 0);
+    }
+  }
+
+  /** Ignores a delayed step, and one of a replaced writer. */
+  static void setLagNumber(ProcessorContext context, Row<BookSource> source, SourceStep step) {
+    if (source.getLong(BookSource.WRITER_ID) == step.writerId()
+        && step.lagNumber() > source.getLong(BookSource.LAG_NUMBER)) {
+      source.setLong(BookSource.LAG_NUMBER, step.lagNumber());
+      saveSources(context);
+    }
   }
 
   /**
@@ -301,10 +320,14 @@ final class BookSources {
     List<String> suspendedNames = new ArrayList<>();
     long expiryMs = Long.MAX_VALUE;
     long holderCount = 0;
+    boolean hasLag = false;
     for (String name : names) {
       Row<BookSource> source = context.getRow(BookSource.TABLE, name);
       refreshSource(context, source);
       expiryMs = Math.min(expiryMs, source.getLong(LEASE_EXPIRY_MS));
+      hasLag |=
+          source.getLong(BookSource.LAG_NUMBER) % 2 == 1
+              && source.getBoolean(BookSource.HAS_ACTIVE_WRITER);
       if (source.getBoolean(SUSPENDED)) {
         suspendedNames.add(name);
       } else if (source.getLong(BookSource.MEMBER_ID) != 0) {
@@ -318,6 +341,9 @@ final class BookSources {
         .set(
             new Lease(
                 expiryMs, context.getLossEpoch(), getFirstRegistrationMs(context), holderCount, 0));
+    if (hasLag != BookControls.getRow(context).getBoolean(BookControls.HAS_LAGGING_SOURCE)) {
+      BookControls.getOrCreateRow(context).setBoolean(BookControls.HAS_LAGGING_SOURCE, hasLag);
+    }
     Row<BookSuspension> suspension = getSuspension(context);
     int countChange = (suspendedNames.isEmpty() ? 0 : 1) - (suspension.exists() ? 1 : 0);
     if (!suspendedNames.isEmpty()) {

@@ -91,10 +91,6 @@ final class ImportFence {
       return;
     }
     recordLimit(context, load);
-    if (load.kind() == BookLoad.Kind.LOAD_POSITIONS
-        || load.kind() == BookLoad.Kind.RELOAD_POSITIONS) {
-      LimitProcessors.coverExposure(context);
-    }
     boolean isPartial = context.getRow(TABLE, load.name()).get().isPartial();
     String source = BookLoad.SOURCE_NAME + (isPartial ? " " + load.name() : "");
     switch (load.kind()) {

@@ -25,6 +25,19 @@ final class LimitProcessors {
 
   static void reserveAmount(
       ProcessorContext context, Value<AmountArguments> arguments, Value<RiskResult> result) {
+    addAmount(context, arguments, result, false);
+  }
+
+  static void reserveFromCounter(
+      ProcessorContext context, Value<AmountArguments> arguments, Value<RiskResult> result) {
+    addAmount(context, arguments, result, true);
+  }
+
+  private static void addAmount(
+      ProcessorContext context,
+      Value<AmountArguments> arguments,
+      Value<RiskResult> result,
+      boolean isCounter) {
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long amount = arguments.getLong(AmountArguments.AMOUNT);
     long updateId = arguments.getLong(AmountArguments.UPDATE_ID);
@@ -50,7 +63,7 @@ final class LimitProcessors {
       if (used < 0) {
         status = RiskStatus.EXCESS_RELEASE;
       } else if (amount > 0) {
-        status = checkAmount(context, limit);
+        status = checkAmount(context, limit, isCounter);
       }
     }
     if (status != RiskStatus.APPLIED) {
@@ -133,22 +146,14 @@ final class LimitProcessors {
     return amount;
   }
 
-  /** Ends the use of the book's limit as a plain counter. */
-  static void coverExposure(ProcessorContext context) {
-    if (!BookControls.getRow(context).getBoolean(BookControls.COVERS_EXPOSURE)) {
-      BookControls.getOrCreateRow(context).setBoolean(BookControls.COVERS_EXPOSURE, true);
-    }
-  }
-
   /** An amount has no side, so unless the limit is a plain counter, it must fit on both. */
-  private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit) {
+  private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit, boolean isCounter) {
     Row<BookControls> controls = BookControls.getRow(context);
     RiskStatus status = checkControls(context, controls, limit);
     if (status != RiskStatus.APPLIED) {
       return status;
     }
-    boolean coversExposure =
-        limit.getBoolean(BookLimit.HAS_ORDERS) || controls.getBoolean(BookControls.COVERS_EXPOSURE);
+    boolean coversExposure = !isCounter || limit.getBoolean(BookLimit.HAS_ORDERS);
     if (getUsedAmount(limit) > limit.getLong(BookLimit.LIMIT)) {
       return RiskStatus.LIMIT_EXCEEDED;
     }
@@ -157,7 +162,9 @@ final class LimitProcessors {
             && isWithinLimit(context, limit, controls, -1))) {
       return coversExposure ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
     }
-    return RiskStatus.APPLIED;
+    return coversExposure && UnmarkedPositions.hasPositions(controls)
+        ? RiskStatus.NO_VALID_MARK
+        : RiskStatus.APPLIED;
   }
 
   private static RiskStatus checkControls(

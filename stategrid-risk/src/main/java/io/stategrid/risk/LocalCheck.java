@@ -278,7 +278,8 @@ final class LocalCheck {
         || rows.totals.limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
-    if (rows.totals.limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0) {
+    if (rows.totals.limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
+        || rows.totals.controls.getBoolean(BookControls.HAS_LAGGING_SOURCE)) {
       return RiskStatus.UNRECONCILED;
     }
     if (!rows.allowance.exists()

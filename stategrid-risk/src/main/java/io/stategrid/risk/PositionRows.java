@@ -119,9 +119,6 @@ final class PositionRows {
         RiskModel.computeChecksum(
             position.getInt(Position.FILL_CHECKSUM), context.getPartitionTimeMs(), sequence);
     position.setInt(Position.FILL_CHECKSUM, (int) fillChecksum | 1);
-    if (price != 0 && !limit.getBoolean(BookLimit.HAS_ORDERS)) {
-      LimitProcessors.coverExposure(context);
-    }
     if (exposure.getBoolean(BookExposure.UNTRADED)) {
       recordFirstTrade(context, exposure);
     }

@@ -47,6 +47,7 @@ public final class Reconciler {
   /** The instruments whose terms this instance has added. */
   private final Map<Long, Set<Long>> instrumentsByBook = new ConcurrentHashMap<>();
 
+  private final Map<Long, Long> lagNumbersByBook = new ConcurrentHashMap<>();
   private final String source;
   private final long writerId = ThreadLocalRandom.current().nextLong() | 1;
 
@@ -124,6 +125,21 @@ public final class Reconciler {
       applyAll(
           List.copyOf(books), book -> grid.updateAsync(model.getSourceProcessor(), book, step));
     }
+  }
+
+  /**
+   * Tells the book, without waiting, whether this writer holds reports that it cannot apply in
+   * time. While it does, the book refuses reservations, but needs no statement. The last call
+   * counts, and each {@link #renewLeases} repeats it.
+   */
+  public CompletableFuture<UpdateResult<SourceState>> submitLag(long book, boolean isLagging) {
+    lagNumbersByBook.compute(
+        book,
+        (_, stored) -> {
+          long number = stored == null ? 0 : stored;
+          return (number % 2 == 1) == isLagging ? number : number + 1;
+        });
+    return submitStep(book, Kind.SET_LAG);
   }
 
   /** Suspends the source for a new statement. Ask the venue only after this has returned. */
@@ -375,13 +391,19 @@ public final class Reconciler {
   private Map<Long, SourceState> applySteps(Collection<Long> books, Kind kind) {
     List<Long> bookList = List.copyOf(books);
     Iterator<SourceState> states =
-        applyAll(
-                bookList,
-                book -> grid.updateAsync(model.getSourceProcessor(), book, createStep(kind)))
+        applyAll(bookList, book -> submitStep(book, kind))
             .iterator();
     Map<Long, SourceState> statesByBook = new LinkedHashMap<>();
     bookList.forEach(book -> statesByBook.put(book, states.next()));
     return statesByBook;
+  }
+
+  private CompletableFuture<UpdateResult<SourceState>> submitStep(long book, Kind kind) {
+    long lagNumber = lagNumbersByBook.getOrDefault(book, 0L);
+    return grid.updateAsync(
+        model.getSourceProcessor(),
+        book,
+        new SourceStep(kind, source, writerId, 0, 0, "", 0, lagNumber));
   }
 
   private SourceState applyStep(long book, SourceStep step) {

@@ -52,9 +52,9 @@ public final class RiskModel {
 
   /**
    * Adds a signed amount to {@link BookLimit#used}. A positive amount is rejected if the book is
-   * halted or would exceed its limit. In a book that has had an order, a trade or an import, that
-   * includes the exposure and the open orders. A release is rejected if it exceeds the counter.
-   * Only a call with an {@link AmountArguments#updateId} is safe to repeat.
+   * halted, or would exceed its limit on either side, with its exposure and its open orders. A
+   * release is rejected if it exceeds the counter. Only a call with an {@link
+   * AmountArguments#updateId} is safe to repeat.
    */
   public static final Processor<AmountArguments, RiskResult> RESERVE =
       Processor.of(
@@ -63,6 +63,19 @@ public final class RiskModel {
               AmountArguments.class,
               RiskResult.class,
               LimitProcessors::reserveAmount)
+          .withReusedHandles();
+
+  /**
+   * Works as {@link #RESERVE}, for a limit that is a plain counter: until the book's first order,
+   * its positions do not count against it.
+   */
+  public static final Processor<AmountArguments, RiskResult> RESERVE_FROM_COUNTER =
+      Processor.of(
+              "risk.reserve_from_counter",
+              1,
+              AmountArguments.class,
+              RiskResult.class,
+              LimitProcessors::reserveFromCounter)
           .withReusedHandles();
 
   /** Sets a book's limit, even below what is reserved. */
@@ -381,6 +394,7 @@ public final class RiskModel {
             MARK,
             SET_TERMS,
             RESERVE,
+            RESERVE_FROM_COUNTER,
             SET_LIMIT,
             SET_HALTED,
             SET_SUSPENDED,

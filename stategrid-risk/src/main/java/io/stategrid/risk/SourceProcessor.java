@@ -32,10 +32,12 @@ final class SourceProcessor {
   private SourceState changeSource(ProcessorContext context, SourceStep step) {
     Row<BookSource> source = BookSources.getSource(context, step.source());
     switch (step.kind()) {
+      case SET_LAG -> BookSources.setLagNumber(context, source, step);
       case RENEW -> {
         if (source.getLong(WRITER_ID) == step.writerId() && !source.getBoolean(HAS_ACTIVE_WRITER)) {
           source.setBoolean(HAS_ACTIVE_WRITER, true);
         }
+        BookSources.setLagNumber(context, source, step);
         if (!source.getBoolean(SUSPENDED) && source.getLong(WRITER_ID) == step.writerId()) {
           if (SpreadLegs.hasTimedOut(context, step.source())) {
             BookSources.suspendSource(context, source, context.getWallTimeMs());
@@ -50,7 +52,7 @@ final class SourceProcessor {
       case RECORD_CLOCK_LAG -> source.setLong(BookSource.CLOCK_LAG_MS, step.timeMs());
       case SUSPEND -> {
         source.setBoolean(HAS_ACTIVE_WRITER, false);
-        source.setLong(WRITER_ID, step.writerId());
+        BookSources.setWriter(source, step.writerId());
         BookSources.suspendSource(context, source, context.getWallTimeMs());
       }
       case SUSPEND_ALL -> BookSources.suspendAllSources(context, context.getWallTimeMs());
@@ -88,7 +90,7 @@ final class SourceProcessor {
     if (step.writerId() != 0) {
       // A program that applies only files may register its source by this step.
       source.setBoolean(HAS_ACTIVE_WRITER, source.getLong(WRITER_ID) != 0);
-      source.setLong(WRITER_ID, step.writerId());
+      BookSources.setWriter(source, step.writerId());
     } else if (step.timeMs() < requiredTimeMs) {
       String detail =
           "the statement's time=%s precedes the source's last suspension or statement at %s"

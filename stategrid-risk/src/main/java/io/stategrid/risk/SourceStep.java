@@ -12,6 +12,7 @@ package io.stategrid.risk;
  * @param orderId the order of {@code SETTLE_ORDER}; the last id so far for {@code
  *     LIST_ENDED_ORDERS}
  * @param listedCount for {@code CHECK_COVERAGE}, how many required executions the statement lists
+ * @param lagNumber the {@link BookSource#lagNumber} of {@code SET_LAG} and {@code RENEW}
  */
 record SourceStep(
     Kind kind,
@@ -20,7 +21,8 @@ record SourceStep(
     long statementId,
     long timeMs,
     String orderId,
-    long listedCount) {
+    long listedCount,
+    long lagNumber) {
   enum Kind {
     CHECK,
     RENEW,
@@ -35,12 +37,18 @@ record SourceStep(
     CHECK_COVERAGE,
     INVALIDATE,
     LIST_ENDED_ORDERS,
-    RECORD_CLOCK_LAG
+    RECORD_CLOCK_LAG,
+    SET_LAG
   }
 
   SourceStep(
       Kind kind, String source, long writerId, long statementId, long timeMs, String orderId) {
     this(kind, source, writerId, statementId, timeMs, orderId, 0);
+  }
+
+  SourceStep(
+      Kind kind, String source, long writerId, long statementId, long timeMs, String orderId, long listedCount) {
+    this(kind, source, writerId, statementId, timeMs, orderId, listedCount, 0);
   }
 
   SourceStep createOrderStep(String newOrderId) {

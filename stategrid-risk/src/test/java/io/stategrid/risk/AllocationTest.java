@@ -66,6 +66,7 @@ class AllocationTest implements ProcessorContext {
         runProcessor(RiskModel.MARK, mark);
         runProcessor(model.getFillProcessor(), fill);
         runProcessor(RiskModel.RESERVE, amount);
+        runProcessor(RiskModel.RESERVE_FROM_COUNTER, amount);
       }
       allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
     }

@@ -90,6 +90,21 @@ class AllowanceCheckTest {
   }
 
   @Test
+  void lagOfSourceStopsAllowanceWithoutReply() {
+    Reconciler source = new Reconciler(grid, BookFixture.MODEL, "venue");
+    Statement statement = new Statement(holder.getWallTimeMs(), List.of(), List.of());
+    assertEquals(APPLIED, source.applyStatement(1, source.beginStatement(1), statement).status());
+    openAllowance();
+    holder.isIsolated = true;
+    source.submitLag(1, true).join();
+    holder.advanceTime(Duration.ofMillis(60));
+    assertEquals(RiskStatus.UNRECONCILED, tryReserve());
+    source.submitLag(1, false).join();
+    holder.advanceTime(Duration.ofMillis(60));
+    assertEquals(APPLIED, tryReserve());
+  }
+
+  @Test
   void staleBookEndsSumAfterItsLifetime() {
     limitDesk();
     openAllowance();

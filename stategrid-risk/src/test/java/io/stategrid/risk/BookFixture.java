@@ -55,6 +55,10 @@ abstract class BookFixture {
     return updateBook(RiskModel.RESERVE, new AmountArguments(amount));
   }
 
+  RiskStatus reserveFromCounter(long amount) {
+    return updateBook(RiskModel.RESERVE_FROM_COUNTER, new AmountArguments(amount));
+  }
+
   RiskStatus reserveOrder(String orderId, long quantity, long price) {
     return updateBook(
         RiskModel.RESERVE_ORDER, new OrderArguments(INSTRUMENT, quantity, price, orderId));
@@ -161,6 +165,13 @@ abstract class BookFixture {
     assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveAmount(expectedAmount + 1));
     assertEquals(RiskStatus.APPLIED, reserveAmount(expectedAmount));
     reserveAmount(-expectedAmount);
+  }
+
+  /** Works as {@link #assertHeadroom}, for {@link RiskModel#RESERVE_FROM_COUNTER}. */
+  void assertCounterHeadroom(long expectedAmount) {
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveFromCounter(expectedAmount + 1));
+    assertEquals(RiskStatus.APPLIED, reserveFromCounter(expectedAmount));
+    reserveFromCounter(-expectedAmount);
   }
 
   BookLimit getLimit() {

@@ -73,11 +73,12 @@ class BookUpgradeTest extends BookFixture {
   @ParameterizedTest
   @CsvSource({"true, 900", "false, 1000"})
   void refusesOnlyAmountThatDependsOnUntraceableOrder(boolean hasOrders, long expectedHeadroom) {
-    assertEquals(UNRECONCILED, reserveAmount(901));
-    assertEquals(APPLIED, reserveAmount(900));
-    reserveAmount(-900);
+    assertEquals(UNRECONCILED, reserveFromCounter(901));
+    assertEquals(APPLIED, reserveFromCounter(900));
+    reserveFromCounter(-900);
     confirmBook(hasOrders);
-    assertHeadroom(expectedHeadroom);
+    assertCounterHeadroom(expectedHeadroom);
+    assertHeadroom(900);
   }
 
   @ParameterizedTest
@@ -86,7 +87,7 @@ class BookUpgradeTest extends BookFixture {
     storeTrade(TRADE_DATE + "/1", 100, false);
     applyMark(1, 1);
     book.advanceTime(Duration.ofDays(dayCount));
-    assertEquals(UNRECONCILED, reserveAmount(901));
+    assertEquals(UNRECONCILED, reserveFromCounter(901));
   }
 
   @Test
@@ -103,7 +104,8 @@ class BookUpgradeTest extends BookFixture {
   @Test
   void counterOfLastReleaseNeedsNoOperator() {
     book.putRecord(BookValuation.TABLE, BookValuation.KEY, new BookValuation(0, false));
-    assertHeadroom(LIMIT);
+    assertCounterHeadroom(LIMIT);
+    assertHeadroom(900);
   }
 
   @Test

@@ -78,14 +78,6 @@ class KnownOrderIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("Such a book is a plain counter.")
-  void amountMustFitBesideFills() {
-    updateBook(
-        BookFixture.MODEL.getFillProcessor(), UNLISTED_BOOK, new FillArguments(INSTRUMENT, 900, 1));
-    assertEquals(RiskStatus.LIMIT_EXCEEDED, reserveAmount(101));
-  }
-
-  @Test
   @ExpectedToFail("The position counts at its last mark.")
   void positionWithExpiredMarkStopsItsBook() {
     applyTrade(UNLISTED_BOOK, OTHER_INSTRUMENT, 100, "");

@@ -50,13 +50,15 @@ class LateLimitTest extends BookFixture {
     applyTrade("x", "a", 90, 10);
     if (isUpgraded) {
       book.putRecord(BookControls.TABLE, BookControls.KEY, null);
+      book.putRecord(UnmarkedPositions.TABLE, INSTRUMENT, null);
       book.putRecord(BookValuation.TABLE, BookValuation.KEY, null);
     }
     assertEquals(UNKNOWN_BOOK, reserveAmount(1));
     book.advanceTime(Duration.ofDays(dayCount));
     createBook();
-    assertEquals(expected, reserveAmount(101));
-    assertEquals(APPLIED, reserveAmount(100));
+    applyMark(10, 1);
+    assertEquals(expected, reserveFromCounter(101));
+    assertEquals(APPLIED, reserveFromCounter(100));
   }
 
   @Test
@@ -70,13 +72,13 @@ class LateLimitTest extends BookFixture {
   }
 
   @Test
-  void amountIgnoresExposureOfFillsIfDeletedLimitIsCreatedAgain() {
+  void counterIgnoresExposureOfFillsIfDeletedLimitIsCreatedAgain() {
     createBook();
     applyMark(10, 1);
     updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, 90, 1));
     book.putRecord(BookLimit.TABLE, BookLimit.KEY, null);
     createBook();
-    assertHeadroom(LIMIT);
+    assertCounterHeadroom(LIMIT);
   }
 
   @Test

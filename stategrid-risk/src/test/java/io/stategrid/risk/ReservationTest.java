@@ -40,6 +40,30 @@ class ReservationTest extends BookFixture {
   }
 
   @Test
+  void amountMustFitBesideLoadedPositionsAndFills() {
+    importPosition(800, 1);
+    assertHeadroom(200);
+    updateBook(MODEL.getFillProcessor(), new FillArguments(INSTRUMENT, -1700, 1));
+    assertHeadroom(100);
+  }
+
+  @Test
+  void counterIgnoresPositionsUntilFirstOrder() {
+    importPosition(800, 1);
+    assertCounterHeadroom(LIMIT);
+    reserveOrder("a", 1, 1);
+    assertCounterHeadroom(199);
+  }
+
+  @Test
+  void positionWithoutAnyMarkStopsAmounts() {
+    applyTrade("x", "", 10, 1);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveAmount(1));
+    applyMark(50, 1);
+    assertHeadroom(500);
+  }
+
+  @Test
   void amountMustFitOnSellSide() {
     applyMark(1, 1);
     reserveOrder("a", -1000, 1);

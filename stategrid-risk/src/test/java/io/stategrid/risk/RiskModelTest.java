@@ -184,7 +184,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(49, config.getProcessors().size());
+    assertEquals(50, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")
@@ -266,7 +266,7 @@ class RiskModelTest {
   }
 
   private RiskResult reserveAmount(long amount) {
-    return updateBook(RiskModel.RESERVE, new AmountArguments(amount));
+    return updateBook(RiskModel.RESERVE_FROM_COUNTER, new AmountArguments(amount));
   }
 
   private RiskStatus reserveOrder(String orderId, long quantity, long price) {

@@ -177,6 +177,55 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void refusesDuringLagOfSourceAndNeedsNoStatement() {
+    reconciler.submitLag(BOOK, true);
+    assertFalse(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    createReconciler(SOURCE).submitLag(BOOK, false);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    reconcileBook();
+    assertEquals(UNRECONCILED, reserveOrder("a", 1, 1));
+    reconciler.submitLag(BOOK, false);
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void delayedStepDoesNotEndLaterLag() {
+    reconciler.submitLag(BOOK, true);
+    reconciler.submitLag(BOOK, false);
+    reconciler.submitLag(BOOK, true);
+    long writerId = book.getRecord(BookSource.TABLE, SOURCE).writerId();
+    book.update(
+        MODEL.getSourceProcessor(),
+        new SourceStep(SourceStep.Kind.RENEW, SOURCE, writerId, 0, 0, "", 0, 2));
+    assertEquals(UNRECONCILED, reserveAmount(1));
+  }
+
+  @Test
+  void renewalRepeatsEndOfLagThatLossHasRemoved() {
+    reconciler.submitLag(BOOK, true);
+    Runnable acceptLoss = book.createBackup();
+    reconciler.submitLag(BOOK, false);
+    acceptLoss.run();
+    confirmLoss();
+    reconcileBook();
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    reconciler.renewLeases(List.of(BOOK));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void lagEndsWithItsWriterOrItsSource() {
+    reconciler.submitLag(BOOK, true);
+    Reconciler successor = createReconciler(SOURCE);
+    successor.applyStatement(BOOK, successor.beginStatement(BOOK), createStatement());
+    assertHeadroom(LIMIT);
+    successor.submitLag(BOOK, true);
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    updateBook(RiskModel.SET_SUSPENDED, new SuspensionArguments(SOURCE, false));
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
   void expiredLeaseNeedsStatement() {
     for (int index = 0; index < 3; index++) {
       reconciler.renewLeases(List.of(BOOK));
@@ -254,6 +303,7 @@ class StatementTest extends BookFixture {
     book.advanceTime(Duration.ofMillis(1));
     importPosition(40, 1);
     reconcileBook(loadedTrade, otherTrade);
+    updateBook(RiskModel.MARK, new MarkArguments(OTHER_INSTRUMENT, 1, 1));
     assertHeadroom(955);
   }
 

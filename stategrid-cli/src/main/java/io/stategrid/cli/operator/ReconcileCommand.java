@@ -77,8 +77,8 @@ public final class ReconcileCommand extends ClusterCommand {
   @Option(
       names = "--never-had-orders",
       description =
-          "With --confirm: the books have only used RESERVE, so their limits exclude their"
-              + " exposure.")
+          "With --confirm: the books have had no order, so RESERVE_FROM_COUNTER excludes"
+              + " their exposure.")
   boolean hasNeverHadOrders;
 
   @Option(

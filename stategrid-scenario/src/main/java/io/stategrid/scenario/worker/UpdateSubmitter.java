@@ -148,7 +148,7 @@ final class UpdateSubmitter {
       }
       case RESERVE -> {
         amount.setLong(AmountArguments.AMOUNT, update.getArgument());
-        yield session.trySubmit(RiskModel.RESERVE, book, amount, slot);
+        yield session.trySubmit(RiskModel.RESERVE_FROM_COUNTER, book, amount, slot);
       }
     };
   }

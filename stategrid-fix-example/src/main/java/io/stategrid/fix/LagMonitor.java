@@ -1,0 +1,135 @@
+package io.stategrid.fix;
+
+import io.stategrid.Outcome;
+import io.stategrid.UpdateResult;
+import io.stategrid.risk.SourceState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Stops the orders of other processes in a book while the gateway is behind a report that may add
+ * to its worst case. An unread message may do so in any book. See
+ * journal/decisions/source-liveness.md.
+ */
+final class LagMonitor {
+  /** A report that may add to a worst case, on its way to the grid. */
+  static final class RaisingReport {
+    private final long book;
+    private final long timeNs = System.nanoTime();
+    private volatile boolean isFinished;
+
+    private RaisingReport(long book) {
+      this.book = book;
+    }
+
+    void markFinished() {
+      isFinished = true;
+    }
+  }
+
+  /** The newest MsgSeqNum at a poll. */
+  private record Arrival(int sequenceNumber, long timeNs) {}
+
+  /** A book's last {@code submitLag}. */
+  private record Notice(
+      boolean isLagging, long timeNs, CompletableFuture<UpdateResult<SourceState>> result) {
+    boolean isApplied() {
+      return result.isDone()
+          && !result.isCompletedExceptionally()
+          && result.join().outcome() == Outcome.APPLIED;
+    }
+  }
+
+  static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** The time in which the grid notices a dead gateway. A notice of a lag lasts as long. */
+  private static final long MAX_LAG_NS = Duration.ofMillis(250).toNanos();
+
+  private final RiskClient risk;
+  private final FixSession session;
+  private final Set<Long> books;
+  private final Queue<RaisingReport> reports = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+  private final Map<Long, Notice> noticesByBook = new ConcurrentHashMap<>();
+
+  LagMonitor(RiskClient risk, FixSession session, Set<Long> books) {
+    this.risk = risk;
+    this.session = session;
+    this.books = books;
+  }
+
+  RaisingReport addReport(long book) {
+    RaisingReport report = new RaisingReport(book);
+    reports.add(report);
+    return report;
+  }
+
+  /** Returns whether the grid may refuse the book's orders because of this session's lag. */
+  boolean hasNotice(long book) {
+    return noticesByBook.containsKey(book);
+  }
+
+  /** Waits for no update, so that an unavailable partition delays no other book's notice. */
+  void pollLag() {
+    long nowNs = System.nanoTime();
+    Set<Long> unsavedBooks = findUnsavedBooks(nowNs);
+    Set<Long> laggingBooks = hasOverdueMessage(nowNs) ? books : unsavedBooks;
+    for (long book : laggingBooks) {
+      Notice notice = noticesByBook.get(book);
+      if (notice == null || !notice.isLagging || (notice.result.isDone() && !notice.isApplied())) {
+        submitNotice(book, true, nowNs);
+      }
+    }
+    noticesByBook.forEach((book, notice) -> {
+      if (laggingBooks.contains(book)) {
+        return;
+      }
+      if (!notice.isLagging && notice.isApplied()) {
+        noticesByBook.remove(book);
+      } else if (notice.isLagging ? nowNs - notice.timeNs >= MAX_LAG_NS : notice.result.isDone()) {
+        submitNotice(book, false, nowNs);
+      }
+    });
+  }
+
+  private void submitNotice(long book, boolean isLagging, long nowNs) {
+    noticesByBook.put(
+        book, new Notice(isLagging, nowNs, risk.getReconciler().submitLag(book, isLagging)));
+  }
+
+  private Set<Long> findUnsavedBooks(long nowNs) {
+    Set<Long> unsavedBooks = new HashSet<>();
+    for (Iterator<RaisingReport> iterator = reports.iterator(); iterator.hasNext(); ) {
+      RaisingReport report = iterator.next();
+      if (report.isFinished) {
+        iterator.remove();
+      } else if (nowNs - report.timeNs >= MAX_LAG_NS) {
+        unsavedBooks.add(report.book);
+      }
+    }
+    return unsavedBooks;
+  }
+
+  private boolean hasOverdueMessage(long nowNs) {
+    int lastNumber = session.getLastNumber();
+    boolean isLoggedOn = session.isLoggedOn();
+    if (!isLoggedOn || (!arrivals.isEmpty() && arrivals.getLast().sequenceNumber > lastNumber)) {
+      arrivals.clear(); // The numbers may restart, and the next logon needs a statement.
+    }
+    if (isLoggedOn && (arrivals.isEmpty() || arrivals.getLast().sequenceNumber < lastNumber)) {
+      arrivals.add(new Arrival(lastNumber, nowNs));
+    }
+    while (!arrivals.isEmpty() && session.hasDispatched(arrivals.getFirst().sequenceNumber)) {
+      arrivals.removeFirst();
+    }
+    return !arrivals.isEmpty() && nowNs - arrivals.getFirst().timeNs >= MAX_LAG_NS;
+  }
+}

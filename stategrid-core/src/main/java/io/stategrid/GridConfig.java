@@ -1,5 +1,8 @@
 package io.stategrid;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.function.Consumer;
 import static io.stategrid.internal.config.SettingParser.createError;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,6 +29,7 @@ public final class GridConfig {
   private final String hostName;
   private final List<Table<?>> tables;
   private final List<Processor<?, ?>> processors;
+  private final List<Consumer<Grid>> joinHooks;
 
   private GridConfig(Builder builder) {
     JvmOptions.checkExports();
@@ -33,6 +37,7 @@ public final class GridConfig {
     hostName = isHostNameSet() ? getValue(Setting.HOST_NAME) : Machine.readName();
     tables = List.copyOf(builder.tables.values());
     processors = List.copyOf(builder.processors.values());
+    joinHooks = List.copyOf(builder.joinHooks);
     checkCombinations();
   }
 
@@ -41,12 +46,13 @@ public final class GridConfig {
     return new Builder();
   }
 
-  /** Returns a builder with these settings, tables and processors. */
+  /** Returns a builder with these settings, tables, processors and join hooks. */
   public Builder toBuilder() {
     Builder builder = new Builder();
     builder.values.putAll(values);
     tables.forEach(builder::addTable);
     processors.forEach(builder::addProcessor);
+    joinHooks.forEach(builder::addJoinHook);
     return builder;
   }
 
@@ -65,6 +71,11 @@ public final class GridConfig {
   /** Returns the processors that this member executes, in the order of their registration. */
   public List<Processor<?, ?>> getProcessors() {
     return processors;
+  }
+
+  /** Returns the tasks of {@link Builder#addJoinHook}, in the order of their registration. */
+  public List<Consumer<Grid>> getJoinHooks() {
+    return joinHooks;
   }
 
   /** Returns the name that all members of the cluster share (default {@code stategrid}). */
@@ -309,6 +320,7 @@ public final class GridConfig {
     private final Map<String, Object> values = new HashMap<>();
     private final Map<Integer, Table<?>> tables = new LinkedHashMap<>();
     private final Map<Integer, Processor<?, ?>> processors = new LinkedHashMap<>();
+    private final Set<Consumer<Grid>> joinHooks = new LinkedHashSet<>();
 
     private Builder() {}
 
@@ -347,6 +359,15 @@ public final class GridConfig {
             processor,
             "differ in name or version, and in id, from processor=" + other);
       }
+      return this;
+    }
+
+    /**
+     * Adds a task that {@link Grid#join} runs last, such as a migration of stored rows. If it
+     * throws, the member stops and the join fails. Adding the same object again has no effect.
+     */
+    public Builder addJoinHook(Consumer<Grid> hook) {
+      joinHooks.add(hook);
       return this;
     }
 

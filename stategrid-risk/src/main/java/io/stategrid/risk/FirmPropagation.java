@@ -47,20 +47,6 @@ final class FirmPropagation {
     }
   }
 
-  /**
-   * Publishes the guard of a cluster that release 0.4 has stored. The next caller repeats a
-   * failure.
-   */
-  static void publishFirstGuard(Grid grid) {
-    try {
-      if (grid.getClusterValue(FirmGuard.VALUE_NAME) == 0) {
-        var _ = propagateGuard(grid, 0);
-      }
-    } catch (GridException _) {
-      // Until then, unlisted books behave as in that release.
-    }
-  }
-
   /** Release 0.4 stored a detachment only as a removed book that needs no verification. */
   private static void markDetachedBooks(Grid grid) {
     List<Long> removedBooks = Hierarchy.readHierarchy(grid).removedBooks();

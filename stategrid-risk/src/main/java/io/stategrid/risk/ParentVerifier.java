@@ -54,11 +54,6 @@ final class ParentVerifier {
           .forEach((scope, parent) -> sums.put(scope, new SharedSum(grid, timer, parent.books())));
       current = new View(hierarchy, timer.getTimeNs(), sums);
       view = current;
-      // A firm with a limit has a checker, so this needs no operator after an upgrade.
-      if (Objects.requireNonNull(hierarchy.parents().get(RiskScope.FIRM)).hasLimit()
-          && grid.getClusterValue(FirmGuard.VALUE_NAME) == 0) {
-        timer.scheduleTask(0, () -> FirmPropagation.publishFirstGuard(grid));
-      }
     }
     return current;
   }

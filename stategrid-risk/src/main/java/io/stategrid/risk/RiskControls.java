@@ -94,15 +94,6 @@ public final class RiskControls {
     return LossRecovery.confirmNewBooks(grid);
   }
 
-  /**
-   * Lets the halts and limits that release 0.4 has stored for the firm bind every book. Call it
-   * before creating one. Any {@link OrderChecker} of a firm with a limit, and any change of the
-   * firm, does so too.
-   */
-  public void completeUpgrade() {
-    FirmPropagation.publishFirstGuard(grid);
-  }
-
   /** Returns the book's desk, the firm if it is listed without one, or null. */
   public @Nullable RiskScope findParent(long book) {
     Hierarchy hierarchy = Hierarchy.readHierarchy(grid);

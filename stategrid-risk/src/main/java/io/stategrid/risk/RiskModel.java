@@ -384,7 +384,7 @@ public final class RiskModel {
     return sourceProcessor;
   }
 
-  /** Adds every table and processor to {@code builder}, and returns it. */
+  /** Adds every table and processor, and the upgrade of stored rows, to {@code builder}. */
   public GridConfig.Builder registerWith(GridConfig.Builder builder) {
     RetiredTables.TABLES.forEach(builder::addTable);
     tables.forEach(builder::addTable);
@@ -414,6 +414,7 @@ public final class RiskModel {
             HierarchyRows.CHANGE_HIERARCHY,
             HaltProcessor.CHANGE_HALT,
             FirmGuard.REFRESH,
+            UnmarkedPositions.COUNT_STORED,
             ClusterValues.READ_VALUE,
             LossConfirmation.MARK_LOST_BOOK,
             CHECK_MARK,
@@ -435,7 +436,7 @@ public final class RiskModel {
             reportProcessor,
             entryCheckProcessor)
         .forEach(builder::addProcessor);
-    return builder;
+    return builder.addJoinHook(ClusterUpgrade.JOIN_HOOK);
   }
 
   /** Returns a row's checksum, with which a reader can detect a mix of two versions of the row. */

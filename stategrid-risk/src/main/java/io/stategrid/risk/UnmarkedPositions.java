@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
@@ -15,7 +16,27 @@ final class UnmarkedPositions {
 
   static final Table<Entry> TABLE = Table.ofReplicasOnly("risk.unmarked_positions", Entry.class);
 
+  /** Counts a position of an earlier release, if it is still unmarked. */
+  static final Processor<InstrumentArguments, ChangeResult> COUNT_STORED =
+      Processor.of(
+              "risk.count_unmarked_position",
+              1,
+              InstrumentArguments.class,
+              ChangeResult.class,
+              (context, arguments, result) -> {
+                Row<Position> position =
+                    context.getRow(Position.TABLE, arguments.get().instrument());
+                followPosition(context, position, isUnmarked(position));
+                result.set(new ChangeResult(RiskStatus.APPLIED));
+              })
+          .withoutMemoryLimit();
+
   private UnmarkedPositions() {}
+
+  /** Applies {@link MarkClock#isUnmarked}. It allocates nothing for a position with a mark. */
+  static boolean isUnmarked(Row<Position> position) {
+    return lacksMark(position) && MarkClock.isUnmarked(position.getLongKey(), position.get());
+  }
 
   /** Returns whether no tick or import has priced the position. It looks up no row. */
   static boolean lacksMark(Row<Position> position) {

@@ -1,5 +1,9 @@
 package io.stategrid.risk;
 
+import static org.junit.jupiter.api.Assertions.fail;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.stategrid.Grid;
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -113,7 +117,7 @@ class FirmControlsTest {
   }
 
   @Test
-  void checkerAppliesFirmLimitOfEarlierReleaseAndKeepsDetachedBook() throws InterruptedException {
+  void joinAppliesFirmLimitOfEarlierReleaseAndKeepsDetachedBook() {
     controls.changeLimits(DESK, new LimitChange().removeBooks(List.of(1L)));
     firm.cluster.putRecord(1, BookControls.TABLE, BookControls.KEY, BookControls.NONE);
     LimitChange change = new LimitChange().setNetLimit(LOW_LIMIT);
@@ -123,9 +127,71 @@ class FirmControlsTest {
         new HierarchyRows.Change(FIRM, change, "", HierarchyRows.Result.NO_TRIAL));
     assertEquals(APPLIED, firm.reserveDirectly(3));
 
-    assertTrue(new OrderChecker(firm.grid).isListed(2));
-    FirmFixture.waitUntil(() -> firm.reserveDirectly(3) == RiskStatus.UNLISTED_BOOK);
+    runJoinHooks(firm.grid);
+    firm.createBook(9);
+    assertEquals(RiskStatus.UNLISTED_BOOK, firm.reserveDirectly(9));
     assertEquals(APPLIED, firm.reserveDirectly(1));
+  }
+
+  @Test
+  void joinAppliesFirmHaltOfEarlierReleaseOnceCoordinatorReturns() {
+    var _ = HaltProcessor.changeHalt(firm.grid, FIRM, HaltProcessor.Action.HALT, "review");
+    firm.createBook(9);
+    assertEquals(APPLIED, firm.reserveDirectly(9));
+
+    AtomicInteger changeCount = new AtomicInteger();
+    runJoinHooks(
+        firm.cluster.createGrid(
+            () -> firm.cluster.hasCoordinator = changeCount.incrementAndGet() > 4));
+    assertEquals(RiskStatus.HALTED, firm.reserveDirectly(9));
+  }
+
+  @Test
+  void joinStopsBookWhosePositionEarlierReleaseOpenedWithoutMark() {
+    TradeArguments trade = new TradeArguments(8, 10, 1, "e1", "");
+    firm.grid.update(new RiskModel().getTradeProcessor(), 3, trade).getValueOrThrow();
+    firm.cluster.putRecord(3, UnmarkedPositions.TABLE, 8L, null);
+    firm.cluster.putRecord(3, BookControls.TABLE, BookControls.KEY, null);
+    firm.grid.update(new RiskModel().getTradeProcessor(), 4, trade).getValueOrThrow();
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+
+    runJoinHooks(firm.grid);
+    for (long book = 3; book <= 4; book++) {
+      assertEquals(RiskStatus.NO_VALID_MARK, firm.reserveDirectly(book));
+      firm.grid.update(RiskModel.MARK, book, new MarkArguments(8, 50, 1)).getValueOrThrow();
+      assertEquals(APPLIED, firm.reserveDirectly(book));
+    }
+    runJoinHooks(firm.cluster.createGrid(() -> fail("a later join changes nothing")));
+  }
+
+  @Test
+  @ExpectedToFail("No message reaches that primary, and partitions serve without a coordinator.")
+  void firmHaltBindsBookWhosePrimaryIsCutOff() {
+    firm.cluster.unavailableIds.add(InMemoryCluster.getPartitionId(3));
+    firm.cluster.isolatedIds.add(InMemoryCluster.getPartitionId(3));
+    assertThrows(GridException.class, () -> controls.haltScope(FIRM, "review", false));
+    firm.cluster.unavailableIds.clear(); // The next caller is on the primary's side.
+    assertEquals(RiskStatus.HALTED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  @ExpectedToFail("No member has a trace of that book.")
+  void lostBookWithoutNameOrParentNeedsConfirmationWheneverItReturns() {
+    Backup backup = firm.cluster.createBackup();
+    firm.createBook(9);
+    firm.cluster.acceptLoss(_ -> backup, true);
+    controls.resumeScope(FIRM, Halt.LOSS_REASON);
+    var _ = controls.confirmLoss();
+    firm.createBook(9);
+    assertEquals(UNRECONCILED, firm.reserveDirectly(9));
+  }
+
+  private static void runJoinHooks(Grid member) {
+    new RiskModel()
+        .registerWith(member.getConfig().toBuilder())
+        .build()
+        .getJoinHooks()
+        .forEach(hook -> hook.accept(member));
   }
 
   @Test

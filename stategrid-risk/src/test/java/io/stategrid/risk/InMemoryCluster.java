@@ -44,6 +44,10 @@ final class InMemoryCluster {
           .build();
 
   final Set<Integer> unavailableIds = new HashSet<>();
+
+  /** The partitions whose primaries have learned no cluster value. */
+  final Set<Integer> isolatedIds = new HashSet<>();
+
   boolean hasCoordinator = true;
   long callerMemberId;
 
@@ -171,7 +175,7 @@ final class InMemoryCluster {
                   case "getCallerMemberId" -> callerMemberId;
                   case "getLossEpoch" -> lossEpoch;
                   case "getPartitionTimeMs", "getWallTimeMs" -> timeMs;
-                  case "getClusterValue" -> clusterValues.getOrDefault((String) values[0], 0L);
+                  case "getClusterValue" -> isolatedIds.contains(getPartitionId(key)) ? 0L : clusterValues.getOrDefault((String) values[0], 0L);
                   default -> method.invoke(book, values);
                 });
     Class<A> argumentType = processor.getArgumentSchema().getRecordType();

@@ -184,7 +184,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(50, config.getProcessors().size());
+    assertEquals(51, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

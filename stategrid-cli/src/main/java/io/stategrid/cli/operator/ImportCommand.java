@@ -386,7 +386,6 @@ public final class ImportCommand extends ClusterCommand {
     Grid grid = connection.joinCluster();
     ImportRun run = plan.run();
     long cutoffMs = plan.cutoffMs();
-    new RiskControls(grid).completeUpgrade();
     Set<Long> restoredBooks =
         controlFile == null || plan.options().wasComplete()
             ? Set.of()

@@ -132,6 +132,7 @@ public final class MemberCommand implements Callable<Integer> {
     while (true) {
       try {
         grid.awaitReady();
+        grid.getConfig().getJoinHooks().forEach(hook -> hook.accept(grid));
         output.println("Ready: every partition is readable.");
         return;
       } catch (GridException e) {

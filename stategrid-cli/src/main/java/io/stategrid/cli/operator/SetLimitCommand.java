@@ -192,7 +192,6 @@ public final class SetLimitCommand extends ControlCommand {
         Registry.isId(name)
             ? session.registry().getBookId(name)
             : session.registry().registerBook(name);
-    session.controls().completeUpgrade();
     // The limit is 0 until the change sets it together with the others.
     session.grid().update(RiskModel.CREATE_BOOK, book, new AmountArguments(0)).getValueOrThrow();
     return RiskScope.ofBook(book);

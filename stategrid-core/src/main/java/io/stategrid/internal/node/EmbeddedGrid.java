@@ -84,6 +84,7 @@ public final class EmbeddedGrid implements Grid, AgentCaller {
     EmbeddedGrid grid = start(config, platform);
     try {
       grid.awaitReady();
+      config.getJoinHooks().forEach(hook -> hook.accept(grid));
       return grid;
     } catch (RuntimeException | Error exception) {
       grid.halt();

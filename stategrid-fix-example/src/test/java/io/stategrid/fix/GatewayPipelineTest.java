@@ -178,6 +178,24 @@ class GatewayPipelineTest extends VenueModelFixture {
     assertUninterrupted(20, 80);
   }
 
+  @Test
+  @ExpectedToFail("Only a notice, the member's failure or the lease's end tells the book.")
+  void otherProcessesRefuseBeforeNoticeOfLagArrives() throws Exception {
+    startGateway(createHoldingMember());
+    heldProcessor = ".*";
+    try {
+      model.fillOrder(model.createOrder("m", book, 1000), 1000, "");
+      waitUntil(() -> !heldUpdates.isEmpty());
+      // Several attempts outlast a false suspicion of the member.
+      for (int attempt = 0; attempt < 30; attempt++) {
+        assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
+        Thread.sleep(100);
+      }
+    } finally {
+      releaseUpdates();
+    }
+  }
+
   /** The caller then shows that no lease has expired, because there has been no statement. */
   private void assertRefusedUntilRelease() throws Exception {
     try {
@@ -262,7 +280,7 @@ class GatewayPipelineTest extends VenueModelFixture {
                 renewalCount.incrementAndGet();
               }
               if (!method.getName().equals("updateAsync")
-                  || !((Processor<?, ?>) arguments[0]).getName().equals(heldProcessor)) {
+                  || !((Processor<?, ?>) arguments[0]).getName().matches(heldProcessor)) {
                 return method.invoke(grid, arguments);
               }
               CompletableFuture<UpdateResult<?>> result = new CompletableFuture<>();

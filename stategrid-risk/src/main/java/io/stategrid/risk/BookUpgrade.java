@@ -134,7 +134,7 @@ final class BookUpgrade {
             orderIds.remove(order.getStringKey());
           }
         });
-    if (orderIds.isEmpty()) {
+    if (orderIds.isEmpty() && ClusterUpgrade.mayHaveOldOrders(context)) {
       // Earlier releases stored the working orders of a book without a limit as closed.
       context.forEachRow(
           OrderState.CLOSED_TABLE,

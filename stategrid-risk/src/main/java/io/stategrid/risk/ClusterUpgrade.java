@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import java.time.Duration;
+import io.stategrid.ProcessorContext;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Row;
@@ -18,12 +20,22 @@ import java.util.function.Consumer;
 final class ClusterUpgrade {
   static final Consumer<Grid> JOIN_HOOK = ClusterUpgrade::upgradeCluster;
 
-  /** The cluster value that is 1 once nothing is left to do. */
-  private static final String VALUE_NAME = "risk.upgraded_from_0.4";
+  /**
+   * The cluster value with the wall time by which each closed order of an earlier release has
+   * expired. It is 0 until the upgrade is complete.
+   */
+  private static final String VALUE_NAME = "risk.old_orders_expiry_ms";
 
+  private static final Duration CLOCK_MARGIN = Duration.ofDays(1);
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
   private ClusterUpgrade() {}
+
+  /** Returns whether a closed order may be one that an earlier release has stored. */
+  static boolean mayHaveOldOrders(ProcessorContext context) {
+    long expiryMs = context.getClusterValue(VALUE_NAME);
+    return expiryMs == 0 || context.getWallTimeMs() <= expiryMs;
+  }
 
   private static void upgradeCluster(Grid grid) {
     long startNs = System.nanoTime();
@@ -35,7 +47,7 @@ final class ClusterUpgrade {
           return;
         }
         countUnmarkedPositions(grid);
-        grid.compareAndSetClusterValue(VALUE_NAME, 0, 1);
+        grid.compareAndSetClusterValue(VALUE_NAME, 0, computeExpiryMs(grid));
       } catch (GridException exception) {
         if (System.nanoTime() - startNs > grid.getConfig().getJoinTimeout().toNanos()
             || grid.getTermination().isDone()
@@ -46,6 +58,19 @@ final class ClusterUpgrade {
         LockSupport.parkNanos(RETRY_INTERVAL_NS);
       }
     }
+  }
+
+  private static long computeExpiryMs(Grid grid) {
+    // A restart, as in an upgrade, begins a new epoch, and a restore a new loss epoch.
+    if (grid.getLossEpoch() == 0
+        && grid.getClusterStatus().partitions().stream().allMatch(info -> info.epoch() == 1)) {
+      return 1;
+    }
+    MarkClock clock = MarkClock.readClock(grid, Firm.KEY);
+    if (clock == null) {
+      throw new GridException("the firm's partition is unavailable");
+    }
+    return clock.wallTimeMs() + OrderState.CLOSED_RETENTION.plus(CLOCK_MARGIN).toMillis();
   }
 
   private static void publishGuard(Grid grid) {

@@ -147,6 +147,9 @@ final class OrderLimits {
           refusal != null ? refusal : checkPositionLimit(context, leg.instrument(), worstQuantity);
       direction = direction == getDirection(context, leg) ? direction : OrderCheck.BOTH_DIRECTIONS;
     }
+    if (legs.isEmpty() && !isClosing && SpreadInstruments.isSpread(context, own.instrument())) {
+      direction = OrderCheck.BOTH_DIRECTIONS;
+    }
     // An allowance bounds the value of its unrecorded orders, but not their quantity.
     boolean isReducing = isClosing && controls.getLong(BookControls.ALLOWANCE_AMOUNT) == 0;
     RiskStatus haltStatus = HaltProcessor.checkBookHalts(context, isReducing);

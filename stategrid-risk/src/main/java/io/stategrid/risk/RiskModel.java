@@ -329,6 +329,7 @@ public final class RiskModel {
             PriceLevels.TABLE,
             BookValuation.TABLE,
             SpreadLegs.TABLE,
+            SpreadInstruments.TABLE,
             LegReservations.TABLE,
             LegHalt.TABLE,
             BookSource.TABLE,

@@ -73,6 +73,9 @@ final class SpreadLegs {
     if (!(report.leg() || report.isSummary()) || !isKnown) {
       return;
     }
+    if (report.leg()) {
+      SpreadInstruments.recordLeg(context, order, report.instrument());
+    }
     List<OrderLeg> declaredLegs = OrderLeg.parseLegs(order.getString(OrderState.LEGS));
     Row<Spread> row = context.getRow(TABLE, report.orderId());
     row.setInt(

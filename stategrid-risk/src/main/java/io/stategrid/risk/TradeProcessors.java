@@ -314,6 +314,7 @@ final class TradeProcessors {
         || order.getLong(OrderState.INSTRUMENT) == instrument) {
       return;
     }
+    SpreadInstruments.recordLeg(context, order, instrument);
     OrderLeg leg = new OrderLeg(instrument, quantity);
     if (!isDeclaredLeg(order, leg)
         && OrderLimits.isTakenPastLimit(context, List.of(leg), 0, false)) {

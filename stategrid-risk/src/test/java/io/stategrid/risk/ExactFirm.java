@@ -34,6 +34,7 @@ final class ExactFirm {
     final Map<Instrument, Long> marks = new HashMap<>();
     final Map<Instrument, Long> positionLimits = new HashMap<>();
     final List<Order> orders = new ArrayList<>();
+    boolean hasBookedLeg;
     long maxOrderAmount = NO_LIMIT;
     long collarBasisPoints = NO_LIMIT;
 
@@ -163,6 +164,7 @@ final class ExactFirm {
         refusals.add(RiskStatus.POSITION_LIMIT_EXCEEDED);
       }
     }
+    boolean hasUnknownSide = book.hasBookedLeg && !order.unitLegs.isEmpty() && !order.declaresLegs;
     for (Scope scope : book.scopes) {
       long[] cases = computeWorstCases(scope);
       if (scope.isReduceOnly && !isClosing) {
@@ -170,6 +172,9 @@ final class ExactFirm {
       }
       if (holdsMore
           && parts.stream().anyMatch(part -> cases[getSideIndex(book, part)] > scope.netLimit)) {
+        refusals.add(RiskStatus.LIMIT_EXCEEDED);
+      }
+      if (holdsMore && hasUnknownSide && Math.max(cases[0], cases[1]) > scope.netLimit) {
         refusals.add(RiskStatus.LIMIT_EXCEEDED);
       }
       if (holdsMore && cases[2] - spreadAmount > scope.grossLimit && !isClosing) {

@@ -1,5 +1,9 @@
 package io.stategrid.risk;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
 import static org.junit.jupiter.api.Assertions.fail;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import io.stategrid.Grid;
@@ -184,6 +188,52 @@ class FirmControlsTest {
     var _ = controls.confirmLoss();
     firm.createBook(9);
     assertEquals(UNRECONCILED, firm.reserveDirectly(9));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "2, 0, true", "2, 7, true", "2, 9, false"})
+  void newBookVisitsClosedOrdersOnlyWhileThoseOfEarlierReleaseCanExist(
+      int partitionEpoch, int dayCount, boolean expectsVisit) {
+    firm.cluster.partitionEpoch = partitionEpoch;
+    runJoinHooks(firm.grid);
+    firm.cluster.advanceTime(Duration.ofDays(dayCount));
+    firm.grid.update(RiskModel.CLOSE_ORDER, 9, new IdArguments("a"));
+    firm.grid.update(RiskModel.CREATE_BOOK, 9, new AmountArguments(1000));
+    assertEquals(expectsVisit, firm.cluster.getListedRowCount(9) > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undeclaredSpreadMustFitDeskOnBothSidesOnceItHasTradedLegs(boolean isReported) {
+    controls.changeLimits(DESK, new LimitChange().setNetLimit(500));
+    firm.grid.update(RiskModel.MARK, 1, new MarkArguments(8, 1, 1)).getValueOrThrow();
+    Reconciler venue = new Reconciler(firm.grid, BookFixture.MODEL, "venue");
+    long nowMs = MarkClock.readClock(firm.grid, 1).wallTimeMs();
+    venue.applyStatement(1, venue.beginStatement(1), new Statement(nowMs, List.of(), List.of()));
+    assertEquals(APPLIED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "venue/a")));
+    if (isReported) {
+      firm.grid.update(RiskModel.MARK, 1, new MarkArguments(9, 1, 1)).getValueOrThrow();
+      for (long[] leg : new long[][] {{7, 700}, {9, -100}}) {
+        venue.applyReport(
+            1,
+            OrderReport.builder(ReportType.TRADE, leg[0], leg[1] > 0)
+                .setOrder("venue/a")
+                .setExecution("20270115", "e", Math.abs(leg[1]), 1)
+                .setLeg(Math.abs(leg[1]))
+                .setTimeMs(nowMs)
+                .build());
+      }
+    } else {
+      for (long[] part : new long[][] {{8, -1}, {7, 600}}) {
+        TradeArguments trade = new TradeArguments(part[0], part[1], 1, "e", "venue/a");
+        firm.grid.update(BookFixture.MODEL.getTradeProcessor(), 1, trade).getValueOrThrow();
+      }
+      assertEquals(RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, 1, 1, "c")));
+    }
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "b")));
+    assertEquals(APPLIED, firm.reserveOrder(1, new OrderArguments(7, -1, 1, "outright")));
+    controls.changeLimits(DESK, new LimitChange().setNetLimit(700));
+    assertEquals(APPLIED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "d")));
   }
 
   private static void runJoinHooks(Grid member) {

@@ -50,6 +50,7 @@ final class InMemoryCluster {
 
   boolean hasCoordinator = true;
   long callerMemberId;
+  int partitionEpoch = 1;
 
   private final Map<Long, InMemoryBook> booksByKey = new HashMap<>();
   private final Map<String, Long> clusterValues = new HashMap<>();
@@ -81,6 +82,10 @@ final class InMemoryCluster {
   /** Stores a row as an earlier release has. */
   synchronized <T> void putRecord(long routingKey, Table<T> table, Object key, T record) {
     getBook(routingKey).putRecord(table, key, record);
+  }
+
+  synchronized int getListedRowCount(long routingKey) {
+    return getBook(routingKey).getListedRowCount();
   }
 
   synchronized Backup createBackup() {
@@ -120,7 +125,7 @@ final class InMemoryCluster {
               1,
               List.of(),
               IntStream.range(0, PARTITION_COUNT)
-                  .mapToObj(id -> new PartitionInfo(id, 1, 1, List.of(), true, true, null))
+                  .mapToObj(id -> new PartitionInfo(id, partitionEpoch, 1, List.of(), true, true, null))
                   .toList());
       case "getClusterValue" -> clusterValues.getOrDefault((String) arguments[0], 0L);
       case "compareAndSetClusterValue" ->

@@ -80,6 +80,10 @@ final class InMemoryFirm {
     return status;
   }
 
+  RiskStatus reserveOrder(long book, OrderArguments order) {
+    return checker.reserveOrder(book, order).status();
+  }
+
   RiskStatus reserveWithChecker(long book) {
     OrderArguments order = createOrder();
     RiskStatus status = checker.reserveOrder(book, order).status();

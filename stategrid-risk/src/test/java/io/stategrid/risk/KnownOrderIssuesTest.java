@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -69,13 +71,15 @@ class KnownOrderIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("A book's owner does not know the limits of its parents.")
-  void undeclaredLegHaltsBookThatTakesItsDeskPastLimit() {
-    holder.checker.reserveOrder(2, createOrder("spread"));
-    applyTrade(2, INSTRUMENT, 1, "spread");
-    applyTrade(2, OTHER_INSTRUMENT, 999, "spread");
-    assertEquals(1, controls.listHalts(RiskScope.ofBook(2)).size());
+  @ExpectedToFail("Only the order's caller knows its legs.")
+  void undeclaredLegsDoNotTakeDeskPastLimit() {
+    if (holder.checker.reserveOrder(2, createOrder("spread")).isAccepted()) {
+      applyTrade(2, INSTRUMENT, 1, "spread");
+      applyTrade(2, OTHER_INSTRUMENT, 999, "spread");
+    }
+    assertTrue(controls.getUsage(DESK).worstCases().grossAmount() <= 1000);
   }
+
 
   @Test
   @ExpectedToFail("The position counts at its last mark.")
@@ -101,6 +105,15 @@ class KnownOrderIssuesTest {
     long recordCount = countRecords();
     updateBook(RiskModel.RESERVE_ORDER, 2, createOrder("a"));
     assertEquals(recordCount + 1, countRecords());
+  }
+
+  @Test
+  @ExpectedToFail("Bounded memory keeps every record only by refusing orders.")
+  void recordThatNobodyHasArchivedIsKept() {
+    InMemoryBook book = new InMemoryBook();
+    book.update(RiskModel.CREATE_BOOK, new AmountArguments(1000));
+    book.advanceTime(Duration.ofDays(8));
+    assertNotNull(book.getRecord(DecisionRows.TABLE, 0L));
   }
 
   private long countRecords() {

@@ -93,15 +93,6 @@ class LateLimitTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail("Only the scan finds a working order that release 0.2 stored as closed.")
-  void newBookVisitsNoClosedOrder() {
-    InMemoryBook newBook = new InMemoryBook();
-    newBook.update(RiskModel.CLOSE_ORDER, new IdArguments("a"));
-    newBook.update(RiskModel.CREATE_BOOK, new AmountArguments(LIMIT));
-    assertEquals(0, newBook.getListedRowCount());
-  }
-
-  @Test
   void haltsIfOnlyIdOfStoredWorkingOrderIsLeft() {
     book.putRecord(BookValuation.TABLE, BookValuation.KEY, new BookValuation(0, true));
     book.putRecord(BookValuation.TABLE, "a", new BookValuation(0, false));

@@ -284,6 +284,7 @@ class OrderRulePropertyTest {
 
   /** Returns whether the leg has halted the book. */
   private boolean bookLeg(Book book, Order order, Part leg) {
+    book.hasBookedLeg = true;
     book.quantities.merge(leg.instrument(), leg.quantity(), Math::addExact);
     return applyReport(book, createTrade(order, leg).setLeg(Math.abs(leg.quantity())))
         == RiskStatus.HALTED;

@@ -26,7 +26,10 @@ final class UnmarkedPositions {
               (context, arguments, result) -> {
                 Row<Position> position =
                     context.getRow(Position.TABLE, arguments.get().instrument());
-                followPosition(context, position, isUnmarked(position));
+                // Release 0.3 let a trade replace a real mark, and stored the time of that.
+                boolean mayHaveHadMark =
+                    position.getInt(Position.MARK_WRITE_SECONDS) != 0 && BookUpgrade.isUpgraded(context);
+                followPosition(context, position, isUnmarked(position) && !mayHaveHadMark);
                 result.set(new ChangeResult(RiskStatus.APPLIED));
               })
           .withoutMemoryLimit();

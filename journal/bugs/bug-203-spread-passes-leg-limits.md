@@ -9,7 +9,15 @@
 **Fix.** `OrderArguments.withLeg` declares legs, which are reserved and checked as outright orders at their marks, also in a replacement and in `CHECK_ORDER`. Undeclared legs of a granted
 order are booked, and halt the book if their complete trade takes it past its net, gross or position limit. See [spread-legs.md](../decisions/spread-legs.md).
 
-**Cost.** A declared spread needs net headroom for each leg, and always asks the owner. A book's owner does not know its parents' limits, so undeclared legs that pass only those
-halt nothing; the parent then refuses orders, as after any unreserved trade.
+A book's owner does not know its parents' limits, so legs that pass only those halt nothing. Past a gross limit, the parent then refuses every further spread. Past a net limit it did not:
+a sale of a spread whose legs raise the exposure was checked on the short side, and could be repeated without end. So a book remembers each instrument that has traded legs, and checks an order
+without legs in it on both sides. An allowance needs no such row, because it accepts nothing past any limit. A closing order is exempt, so that one misreported trade cannot prevent the close of an outright position.
 
-**Test.** `SpreadOrderTest`; `OrderRulePropertyTest`.
+**Still open.** The orders that are open when the legs arrive have passed unchecked. For an instrument's first order no fix exists: neither the grid nor its terms have the legs.
+Later ones could reserve the ratios of the last trade. But a declared leg decides when a trade is complete, and the trade processor never says that it is, so a wrong guess would keep orders open or a book unreconciled.
+Refusing them would stop programs of release 0.4 whose spreads stay far within their limits. Neither was built.
+
+**Cost.** A declared spread needs net headroom for each leg, and always asks the owner. Any other order that is not closing costs its owner one more lookup.
+
+**Test.** `SpreadOrderTest`; `OrderRulePropertyTest`; `FirmControlsTest.undeclaredSpreadMustFitDeskOnBothSidesOnceItHasTradedLegs`. `KnownOrderIssuesTest.undeclaredLegsDoNotTakeDeskPastLimit` is expected to fail.
+It replaces one that expected a halt, which would not have prevented the excess.

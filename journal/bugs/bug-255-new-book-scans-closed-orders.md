@@ -6,7 +6,13 @@
 
 **Cause.** Earlier releases stored the working orders of a book without a limit as closed, so a first limit looked for them. `forEachRow` visits the table's keys in the whole partition.
 
-**Still open.** Skipping the scan for a book without a trade, an order or an exposure row removed the stall, and was reverted. Release 0.2 left no other row for a foreign order in a book that had
-neither a limit nor a position, so such a book granted its whole limit until its first statement. A safe fix needs to know that the whole partition has no such row, which no routing key does.
+**A fix that was reverted.** Skipping the scan for a book without a trade, an order or an exposure row removed the stall. But release 0.2 left no other row for a foreign order in a book that had
+neither a limit nor a position, so such a book granted its whole limit until its first statement.
 
-**Test.** `LateLimitTest.newBookVisitsNoClosedOrder` is expected to fail. `reservesWorkingOrderThatEarlierReleaseStoredAsClosed` fails with the reverted change.
+**Fix.** Such a row expires after 7 days, and this release writes none. The first member that joins [stores](../decisions/upgrade-at-join.md) the time by which all have expired, with a day's margin, and no book scans after it.
+A cluster whose partitions are all in their first epoch, without a restore, has no such row, so it never scans.
+
+**Still open** for 8 days after an upgrade or a restore. A second table for new closed orders would have shortened each scan within those days, but not the first ones. It would also cost every order a lookup for good, and rename a public table. Not built.
+
+**Test.** `FirmControlsTest.newBookVisitsClosedOrdersOnlyWhileThoseOfEarlierReleaseCanExist`; `LateLimitTest.reservesWorkingOrderThatEarlierReleaseStoredAsClosed`, unchanged.
+`newBookOfUpgradedClusterVisitsNoClosedOrder` is expected to fail.

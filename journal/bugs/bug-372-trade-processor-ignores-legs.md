@@ -10,5 +10,6 @@
 An undeclared leg halts the book past a gross or a position limit.
 
 **Cost.** A program that books only the own instrument of a declared spread must call `ACCEPT_ORDER_QUANTITY`. A trade does not say whether it is the last leg, so undeclared ones are not compared with the net limit, and free headroom until the next arrives.
+The next order in that spread [must fit on both sides](bug-203-spread-passes-leg-limits.md), so it cannot add to an excess.
 
 **Test.** `SpreadOrderTest.tradeProcessorKeepsDeclaredLegsReservedAfterOwnFill`, `tradeProcessorReleasesEachBookedLeg` and `undeclaredLegOfTradeProcessorHaltsBookPastGrossLimit`.

@@ -6,9 +6,10 @@
 
 **Cause.** Only a change or a display of the firm published [its guard](../decisions/firm-guard.md). Release 0.4 stored no flag for a detachment.
 
-**Fix.** A checker that finds a limit of the firm and no guard publishes it, and so do `import` and `set-limit --create`. Before a limit is published, each removed book that needs no verification is marked as detached.
-A program that calls `CREATE_BOOK` itself, while no such checker or command has run, still gets the old behaviour: no code of the risk model runs at a member's start.
+**First fix.** A checker, `import` and `set-limit --create` published a missing guard. That missed a program that calls `CREATE_BOOK` and `RESERVE_ORDER` itself.
 
-**Cost.** One more update for each import and `--create` in a firm that has never had a halt or a limit.
+**Fix.** Those three cases are deleted. Every member publishes a missing guard [at its join](../decisions/upgrade-at-join.md), before its first call. Before a limit is published, each removed book that needs no verification is marked as detached.
 
-**Test.** `FirmControlsTest.checkerAppliesFirmLimitOfEarlierReleaseAndKeepsDetachedBook`.
+**Cost.** A join fails if the guard cannot be published within `join_timeout`.
+
+**Test.** `FirmControlsTest.joinAppliesFirmLimitOfEarlierReleaseAndKeepsDetachedBook` and `joinAppliesFirmHaltOfEarlierReleaseOnceCoordinatorReturns`; `JoinHookTest`.

@@ -2,16 +2,18 @@
 
 **Found by** the manual's own list of limits.
 
-**How it showed.** A book with a limit of 1,000 and imported positions of 900 granted `RESERVE` of 1,000. After its first order, it would have granted 100.
+**How it showed.** A book with a limit of 1,000 and loaded positions of 900 granted `RESERVE` of 1,000. After its first order, it would have granted 100.
 
-**Cause.** The limit covered the exposure only from the book's first order or statement on.
+**Cause.** One processor had two meanings, and the book's history chose between them.
 
-**Fix.** It also does from the book's first import of positions, or its first trade with a price.
+**First fix.** The limit also covered the exposure from a book's first import or priced trade. That left `LOAD_POSITIONS` and the fill processor, because the main job uses them beside a plain counter.
+It also left each book of release 0.4, which lacked the new flag ([383](bug-383-stored-book-lacks-new-flags.md)).
 
-A book that only `LOAD_POSITIONS`, ticks and the fill processor have written stays a plain counter. That is the main job: a limit of a few reservations beside a thousand positions, whose checker
-reports a rejection of an amount that fits the counter. Counting there too needs a setting for each book, with a default that stops every such program at the upgrade. Not built.
+**Fix.** The flag is deleted. `RESERVE` always counts the exposure, and refuses beside a position without any mark. A caller that means a plain counter says so, with `RESERVE_FROM_COUNTER`.
+That is the processor of release 0.4, so it counts the exposure from the first order on, and cannot take the headroom of orders. The scenario runner uses it.
+A setting for each book was the alternative: it needs a stored field, a command and an export column, and a wrong value would weaken other programs' calls.
 
-**Cost.** A program that imports positions and uses the same book's limit as a counter must raise that limit, or keep the counter in a book of its own. An imported book gets a row of controls. A book of release 0.4
-changes at its next import or trade.
+**Cost.** A program that keeps a counter beside positions must change one constant. Until then it is refused more often, and never less.
 
-**Test.** `ImportFenceTest.amountMustFitBesideImportedPositions`; `LateLimitTest.amountCountsExposureOfTradeWithoutOrder`.
+**Test.** `ReservationTest.amountMustFitBesideLoadedPositionsAndFills`, `counterIgnoresPositionsUntilFirstOrder` and `positionWithoutAnyMarkStopsAmounts`.
+The tests of the counter in `BookUpgradeTest`, `LateLimitTest`, `RiskModelTest` and `CutoffAndStatementTest` now call the new processor, with the same expected values.

@@ -147,6 +147,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 380 | [an allowance continues while its book's source is down](bug-380-allowance-outlives-dead-source.md) |
 | 381 | [importing an export gave a mark to a position that had never had one](bug-381-export-clears-unmarked-position.md) |
 | 382 | [a full row memory rejects rising ticks in a book with an allowance](bug-382-full-memory-rejects-rising-tick.md) |
+| 383 | [two fixes missed the books of release 0.4](bug-383-stored-book-lacks-new-flags.md) |
 | 391 | [A statement's bust reversed another trade or quantity (391, 393, 399)](bug-391-amendment-resolves-to-other-trade.md) |
 | 392 | [a live correction overrode a newer one that a statement listed under another id](bug-392-amendment-ids-differ-in-statement.md) |
 | 394 | [a bust that named an unknown correction was booked twice](bug-394-bust-of-correction-booked-twice.md) |

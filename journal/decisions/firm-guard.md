@@ -25,7 +25,7 @@ then compares and sets, until both agree. So a delayed publisher cannot replace 
 
 The first design wrote the guard before the firm's row when it restricts, and after it when it relaxes. That needs a fence between a concurrent halt and resumption, and
 it makes the kill switch wait for a coordinator, up to its timeout. So the firm's row comes first, and **a reader completes what it shows**: `listHalts` of the firm, and so `limits`, publishes the guard before it returns.
-An interrupted call has promised nothing until then. A cluster of release 0.4 gets its guard [in the same way](../bugs/bug-374-upgrade-leaves-guard-unset.md).
+An interrupted call has promised nothing until then. A cluster of release 0.4 gets its guard [at the first join](upgrade-at-join.md).
 
 A listing is the opposite case, because its flag only refuses: the book comes first, with a fencing token against detachments and losses ([211](../bugs/bug-211-detach-races-listing.md)).
 After a loss, the two sides are from any two instants. Every book then awaits its confirmation, which repairs the book's side first.

@@ -31,5 +31,23 @@ After pauses of 1, 3 and 8 s it was granted again 1.0 s after `SIGCONT`, with th
 
 ## A gateway that is behind
 
-A running gateway could also tell the grid that it is behind. But any bound on that lag is a threshold, and a low one refuses every process's orders in each burst of fills,
-which [an earlier bug](../bugs/bug-269-lease-after-sequence-reset.md) counted as an outage at a lag of 8 s. That case keeps the lease of 20 s.
+At first this case kept the lease of 20 s, because any bound on a lag is a threshold, and a low one refuses orders in each burst of fills. That was a wrong guess about the cost:
+the gateway's own orders already wait for the same reports, and most of a burst can raise no worst case.
+
+| Option | Result |
+| --- | --- |
+| Suspend the book | Each burst costs a statement, which adds to the lag. Not built. |
+| The owner compares each report's age | It sees no report that is stuck, and none of another book. Not built. |
+| **The gateway sends a notice** | No update unless it is behind. |
+
+An unread message that is 250 ms old stops every book of the session. A report that is read but not saved stops its own book, and only if it may raise a worst case; the fill of a reserved order does not.
+The bound is the failure detector's, so a slow gateway is no worse than a dead one. A notice lasts at least as long, which bounds the updates of a gateway that stays near the bound.
+
+The notices of a book are numbered, so a delayed end cannot undo a later lag. Each renewal repeats the number: otherwise an accepted loss of the end would stop the book for good.
+A flag in the book's copied controls stops the allowances at once. It is not part of the count of unreconciled orders, which statements and exports interpret.
+
+On real processes, a venue sent 60,000 fills and then another trader's order that took the book past its limit. Another process was granted 77 orders in the 9 s until that was booked.
+With the notice it was granted none, and traded again 0.03 s after the order's cancellation was booked, without a statement (one run each).
+
+**What remains.** A fill that the venue has not delivered is unknown to everybody, so some window always exists; these 300 ms are a choice between it and false refusals.
+A gateway whose updates do not arrive while its member counts as up can tell nobody. Closing that needs the second lease of the first table.

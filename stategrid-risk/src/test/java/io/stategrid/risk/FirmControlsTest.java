@@ -202,6 +202,12 @@ class FirmControlsTest {
     assertEquals(expectsVisit, firm.cluster.getListedRowCount(9) > 0);
   }
 
+  @Test
+  @ExpectedToFail("Only the scan finds a working order that release 0.2 stored as closed.")
+  void newBookOfUpgradedClusterVisitsNoClosedOrder() {
+    newBookVisitsClosedOrdersOnlyWhileThoseOfEarlierReleaseCanExist(2, 0, false);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void undeclaredSpreadMustFitDeskOnBothSidesOnceItHasTradedLegs(boolean isReported) {

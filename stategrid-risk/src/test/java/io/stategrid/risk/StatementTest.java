@@ -178,21 +178,21 @@ class StatementTest extends BookFixture {
 
   @Test
   void refusesDuringLagOfSourceAndNeedsNoStatement() {
-    reconciler.submitLag(BOOK, true);
+    reconciler.submitLag(BOOK, true).join();
     assertFalse(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
-    createReconciler(SOURCE).submitLag(BOOK, false);
+    createReconciler(SOURCE).submitLag(BOOK, false).join();
     assertEquals(UNRECONCILED, reserveAmount(1));
     reconcileBook();
     assertEquals(UNRECONCILED, reserveOrder("a", 1, 1));
-    reconciler.submitLag(BOOK, false);
+    reconciler.submitLag(BOOK, false).join();
     assertHeadroom(LIMIT);
   }
 
   @Test
   void delayedStepDoesNotEndLaterLag() {
-    reconciler.submitLag(BOOK, true);
-    reconciler.submitLag(BOOK, false);
-    reconciler.submitLag(BOOK, true);
+    reconciler.submitLag(BOOK, true).join();
+    reconciler.submitLag(BOOK, false).join();
+    reconciler.submitLag(BOOK, true).join();
     long writerId = book.getRecord(BookSource.TABLE, SOURCE).writerId();
     book.update(
         MODEL.getSourceProcessor(),
@@ -202,9 +202,9 @@ class StatementTest extends BookFixture {
 
   @Test
   void renewalRepeatsEndOfLagThatLossHasRemoved() {
-    reconciler.submitLag(BOOK, true);
+    reconciler.submitLag(BOOK, true).join();
     Runnable acceptLoss = book.createBackup();
-    reconciler.submitLag(BOOK, false);
+    reconciler.submitLag(BOOK, false).join();
     acceptLoss.run();
     confirmLoss();
     reconcileBook();
@@ -215,11 +215,11 @@ class StatementTest extends BookFixture {
 
   @Test
   void lagEndsWithItsWriterOrItsSource() {
-    reconciler.submitLag(BOOK, true);
+    reconciler.submitLag(BOOK, true).join();
     Reconciler successor = createReconciler(SOURCE);
     successor.applyStatement(BOOK, successor.beginStatement(BOOK), createStatement());
     assertHeadroom(LIMIT);
-    successor.submitLag(BOOK, true);
+    successor.submitLag(BOOK, true).join();
     assertEquals(UNRECONCILED, reserveAmount(1));
     updateBook(RiskModel.SET_SUSPENDED, new SuspensionArguments(SOURCE, false));
     assertHeadroom(LIMIT);

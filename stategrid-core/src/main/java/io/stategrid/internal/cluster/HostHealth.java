@@ -44,6 +44,10 @@ final class HostHealth {
   private final Map<String, History> historiesByHostName = new TreeMap<>();
   private final Map<Long, History> slowHistoriesByMemberId = new HashMap<>();
   private final Map<String, Long> silenceStartTimesNs = new HashMap<>();
+  private final Map<Symptom, DelaySpikes> spikesBySymptom =
+      Map.of(
+          Symptom.SAVE_DELAY, new DelaySpikes(Symptom.SAVE_DELAY),
+          Symptom.LINK_DELAY, new DelaySpikes(Symptom.LINK_DELAY));
   private final StallScores stallScores = new StallScores();
   private long nowNs;
   private boolean isAwaitingConfirmation;
@@ -118,6 +122,13 @@ final class HostHealth {
           symptom == Symptom.STALLS
               ? findStallOutliers(samples, state, detector)
               : findOutliers(symptom, samples);
+      DelaySpikes spikes = spikesBySymptom.get(symptom);
+      if (spikes != null) {
+        spikes.updateValues(getValues(samples), nowNs);
+        outliers
+            .entrySet()
+            .removeIf(entry -> spikes.maySubside(entry.getKey(), entry.getValue().value()));
+      }
       judgeOutliers(symptom, outliers, Math.max(1, samples.size() / HOSTS_PER_SLOW_HOST));
     }
     slowHistoriesByMemberId.clear();
@@ -180,8 +191,7 @@ final class HostHealth {
   /** Returns the hosts that stall more than usual. That is harmful once it has lasted. */
   private Map<String, Sample> findStallOutliers(
       Map<String, Sample> samples, ClusterState state, FailureDetector detector) {
-    Map<String, Long> percentsByHost = new HashMap<>();
-    samples.forEach((hostName, sample) -> percentsByHost.put(hostName, sample.value()));
+    Map<String, Long> percentsByHost = getValues(samples);
     Set<String> highNames = findOutliers(Symptom.STALLS, samples).keySet();
     stallScores.updateScores(
         percentsByHost,
@@ -230,6 +240,12 @@ final class HostHealth {
     });
   }
 
+  private static Map<String, Long> getValues(Map<String, Sample> samples) {
+    Map<String, Long> valuesByHost = HashMap.newHashMap(samples.size());
+    samples.forEach((hostName, sample) -> valuesByHost.put(hostName, sample.value()));
+    return valuesByHost;
+  }
+
   /** Returns the upper median of the hosts but the worst one. */
   private static long computeMedian(Collection<Sample> samples) {
     return samples.stream().mapToLong(Sample::value).sorted().toArray()[(samples.size() - 1) / 2];
@@ -264,6 +280,9 @@ final class HostHealth {
     boolean isImpaired =
         sample.value() >= symptom.impairedValue
             && nowNs - history.verdictTimeNs >= IMPAIRMENT_DELAY_NS;
+    // A starved host's links are late too, but only in spikes.
+    isImpaired &=
+        symptom != Symptom.LINK_DELAY || nowNs - sample.harmfulSinceNs() >= IMPAIRMENT_DELAY_NS;
     if (history.verdict == null || (isImpaired && !history.verdict.isImpaired())) {
       int value = Math.clamp(sample.value(), 0, Integer.MAX_VALUE);
       history.verdict = new SlowHost(hostName, symptom, value, isImpaired);

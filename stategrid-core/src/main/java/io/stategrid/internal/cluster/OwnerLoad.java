@@ -17,7 +17,7 @@ final class OwnerLoad {
   private static final int ROLES_PER_RELIEF = 8;
 
   /** An owner is filled only to this share of the weight that has saturated it. */
-  private static final double USABLE_CAPACITY_SHARE = 0.75;
+  static final double USABLE_CAPACITY_SHARE = 0.75;
 
   /** Compiled code, other processes and the updates' cost change, so a capacity is not final. */
   private static final double CAPACITY_DOUBLING_TIME_NS = 120e9;
@@ -28,6 +28,7 @@ final class OwnerLoad {
   // The measurement at the start of this plan.
   private long planTimeNs;
   private int roleCount;
+  private int activeRoleCount;
   private long roleWeight;
   private boolean isLight;
   private long highestCost;
@@ -61,6 +62,7 @@ final class OwnerLoad {
     countBeforeRelief = hasPlannedRelief ? roleCount : 0;
     weightBeforeRelief = roleWeight;
     roleCount = 0;
+    activeRoleCount = 0;
     roleWeight = 0;
     isLight = false;
     highestCost = 0;
@@ -75,7 +77,8 @@ final class OwnerLoad {
   }
 
   /** Adds the report that it is saturated as the primary of a partition of a positive cost. */
-  void addSaturation(int partitionId, long cost) {
+  void addSaturation(int partitionId, long cost, boolean isActive) {
+    activeRoleCount += isActive ? 1 : 0;
     if (cost > highestCost) {
       highestCost = cost;
       mostExpensivePartitionId = partitionId;
@@ -122,6 +125,11 @@ final class OwnerLoad {
   /** Returns the number of its primary roles before this plan. */
   int getRoleCount() {
     return roleCount;
+  }
+
+  /** Returns how many roles take a measurable share of its time, if it is saturated. */
+  int getActiveRoleCount() {
+    return activeRoleCount;
   }
 
   /** Returns the weight of its primary roles, with the moves of this plan. */

@@ -114,10 +114,10 @@ final class PrimaryPolicy {
     OwnerLoad source = getLoad(primary.memberId());
     OwnerLoad destination = getLoad(candidate.memberId());
     long newWeight = destination.getWeight() + weights.getWeight(partitionId);
-    // A capacity may date from cold code, so it forbids no relief that lowers the peak load.
+    // A capacity may date from cold code, so it forbids no relief that clearly lowers the peak.
     if (isReliefDue(partitionId, source)
         && destination.isLight()
-        && (hasRoom(candidate, partitionId) || newWeight < source.getWeight())) {
+        && (hasRoom(candidate, partitionId) || newWeight < OwnerLoad.USABLE_CAPACITY_SHARE * source.getWeight())) {
       return Reason.SATURATED;
     }
     // Roles move for balance only towards their homes, and so never in a cycle.
@@ -148,7 +148,7 @@ final class PrimaryPolicy {
     FailureDetector.TimedReport saturation = reports.findSaturation(partitionId, set);
     if (saturation != null) {
       permillesByPartitionId.put(partitionId, saturation.report().value());
-      load.addSaturation(partitionId, computeCost(partitionId));
+      load.addSaturation(partitionId, computeCost(partitionId), saturation.report().value() > 0);
     }
     for (ReplicaId backup : set.backups()) {
       getLoad(backup.memberId()).addLevel(reports.isLight(partitionId, set, backup));
@@ -161,13 +161,19 @@ final class PrimaryPolicy {
     return permille == null ? 0 : (permille << Integer.SIZE) + weights.getWeight(partitionId);
   }
 
-  /** The most expensive partition goes last, because it may saturate its successor too. */
+  /**
+   * The most expensive partition goes last, because it may saturate its successor too. An idle one
+   * relieves nobody, and only escapes from a partition that saturates the owner by itself.
+   */
   private boolean isReliefDue(int partitionId, OwnerLoad source) {
     Long permille = permillesByPartitionId.get(partitionId);
-    return permille != null
-        && (source.isMostExpensive(partitionId)
-            ? permille < MIN_DOMINANT_PERMILLE && source.isLastReliefDue()
-            : source.isReliefDue());
+    if (permille == null) {
+      return false;
+    }
+    if (source.isMostExpensive(partitionId)) {
+      return permille < MIN_DOMINANT_PERMILLE && source.isLastReliefDue();
+    }
+    return source.isReliefDue() && (permille > 0 || source.getActiveRoleCount() <= 1);
   }
 
   private boolean hasIncident(@Nullable Member member) {

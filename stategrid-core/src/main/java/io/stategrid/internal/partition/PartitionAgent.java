@@ -321,10 +321,11 @@ public final class PartitionAgent {
       }
     }
     Symptom.COMMIT_STALL.addReport(sink, commitStallNs / 1_000_000);
-    // An owner that loads snapshots runs cold code, which says nothing about its host.
     if (hasAssignment()) {
+      // Neither the cold code of a loading owner nor long calls say anything about the host.
       int stallPercent = isLoading ? 0 : saturation.getStallPercent();
-      Symptom.STALLS.addReport(sink, Math.max(stallPercent, releaseDelayPolicy.getOverduePercent()));
+      int overduePercent = releaseDelayPolicy.getOverduePercent() - saturation.getBacklogPercent();
+      Symptom.STALLS.addReport(sink, Math.max(stallPercent, overduePercent));
     }
   }
 

@@ -119,6 +119,11 @@ final class SaturationMeter {
     return (int) (100 * stalls.last);
   }
 
+  /** Returns the share of the recent time in which requests have waited or delayed a tick. */
+  int getBacklogPercent() {
+    return (int) (100 * Math.max(backlogs.last, backlogs.smoothed));
+  }
+
   /** Returns the thousandths of the last window that went to the callers of {@code partitionId}. */
   int getServicePermille(int partitionId) {
     return servicePermilles[partitionId];

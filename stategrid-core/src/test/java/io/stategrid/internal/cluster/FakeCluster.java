@@ -62,6 +62,7 @@ final class FakeCluster {
     long silentMemberId;
 
     int stallPercent;
+    int saveSpikeMs;
     boolean isBusy;
     boolean isCongested;
 

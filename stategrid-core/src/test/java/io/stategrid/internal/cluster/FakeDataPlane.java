@@ -107,9 +107,7 @@ final class FakeDataPlane implements DataPlane {
       }
     }
     Symptom.STALLS.addReport(sink, process.stallPercent);
-    if (process.hasLateSaves) {
-      Symptom.SAVE_DELAY.addReport(sink, 400);
-    }
+    Symptom.SAVE_DELAY.addReport(sink, process.hasLateSaves ? 400 : process.saveSpikeMs);
     if (process.isStorageStalled) {
       sink.addReport(
           ReportKind.STORAGE_STALLED, 0, 0, 0, (process.activeMs - healthyMs) * 1_000_000L);

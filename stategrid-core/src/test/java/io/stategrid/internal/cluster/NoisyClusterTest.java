@@ -72,6 +72,27 @@ final class NoisyClusterTest {
     assertEquals(List.of(), changes);
   }
 
+  /** The values are those that moved 14 primaries in 80 s on such machines. */
+  @Test
+  void singleSlowSavesMoveOnePrimaryButASlowDiskIsStillFound() {
+    int[] spikesMs = {165, 163, 150, 151, 165, 160, 150, 179, 155, 172, 162, 187, 163, 162};
+    for (int index = 0; index < spikesMs.length; index++) {
+      Node process = cluster.getPrimary(3 * index);
+      process.saveSpikeMs = spikesMs[index];
+      replayTraces(1, _ -> 0);
+      process.saveSpikeMs = 0;
+      replayTraces(1, _ -> 0);
+    }
+    assertEquals(1, changes.size());
+
+    Node slow = cluster.getPrimary(50);
+    slow.hasLateSaves = true;
+    cluster.waitUntil(() -> cluster.countPrimaries(slow) == 0, 100);
+    Node lasting = cluster.getPrimary(55);
+    lasting.saveSpikeMs = 160;
+    cluster.waitUntil(() -> cluster.countPrimaries(lasting) == 0, 3_500);
+  }
+
   private void replayTraces(int sampleCount, ToIntFunction<Node> percent) {
     for (int endIndex = sampleIndex + sampleCount; sampleIndex < endIndex; sampleIndex++) {
       cluster.processes.forEach(process -> process.stallPercent = percent.applyAsInt(process));

@@ -60,6 +60,24 @@ final class PrimaryPolicyTest {
   }
 
   @Test
+  void hotPartitionsThatFitNowhereDoNotCirculate() {
+    List<Integer> hotIds =
+        IntStream.range(0, 24).filter(id -> owner.equals(cluster.getPrimary(id))).limit(4).boxed().toList();
+    IntStream.range(0, 24).forEach(id -> cluster.loads.put(id, hotIds.contains(id) ? 2_600 : 0));
+    List<ReplicaSet> initialSets = cluster.getNewestSets();
+    cluster.runFor(15_000);
+
+    cluster.processes.forEach(process -> process.capacity = 5_000);
+    cluster.runFor(40_000);
+
+    List<ReplicaSet> sets = cluster.getNewestSets();
+    int changeCount =
+        IntStream.range(0, 24).map(id -> sets.get(id).epoch() - initialSets.get(id).epoch()).sum();
+    assertEquals(3, hotIds.stream().map(cluster::getPrimary).distinct().count());
+    assertTrue(changeCount <= 5, "changeCount=" + changeCount);
+  }
+
+  @Test
   void saturatedSuccessorPassesPartitionsOnButNotBack() {
     cluster.processes.forEach(process -> process.capacity = 100_000);
     owner.capacity = 2_500;

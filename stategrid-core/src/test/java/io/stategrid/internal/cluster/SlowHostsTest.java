@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.MemberProblem;
 import io.stategrid.internal.cluster.FakeCluster.Node;
+import io.stategrid.internal.transport.LinkQuality;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,20 @@ final class SlowHostsTest {
 
     second.kill();
     cluster.waitUntil(() -> !cluster.getState().findMember(second.memberId).isRunning(), 2_100);
+  }
+
+  @Test
+  void spikeOfLinkDelayMovesNoReplicaOfStarvedHost() {
+    long replicaCount = cluster.countReplicas(second);
+    setSlow(second, true);
+    cluster.runFor(5_000);
+    List<ReplicaSet> sets = cluster.getNewestSets();
+
+    second.transport.linkQuality = new LinkQuality(0, 120, 0, List.of());
+    cluster.runFor(500);
+    assertEquals(sets, cluster.getNewestSets());
+
+    cluster.waitUntil(() -> cluster.countReplicas(second) < replicaCount, 2_000);
   }
 
   @Test

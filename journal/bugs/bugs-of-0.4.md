@@ -157,6 +157,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 398 | [the fix of 204 added fills that the position file included](bug-398-earlier-trade-with-reused-order-id.md) |
 | 400 | [an unknown spelling of a hundredth took the rate of its whole currency](bug-400-unknown-minor-unit.md) |
 | 401 | [an import added a fill whose time was an hour ahead](bug-401-future-time-doubles-fill.md) |
+| 450 | [Every cluster state was sent again, twice for each member](bug-450-state-repairs.md) |
+| 451 | [The members of a starved host were marked down and up every few seconds](bug-451-starved-members-flap.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

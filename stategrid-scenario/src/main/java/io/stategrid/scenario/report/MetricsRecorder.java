@@ -15,15 +15,22 @@ import org.jspecify.annotations.Nullable;
  * allocates nothing and does no I/O.
  *
  * <p>A call is counted in the second in which it ends, but its latency belongs to the phase in
- * which it was due. Every update and every forwarded or refused read is timed. From 25,000 reads
- * per second, a random 1 in 2 to 1 in 64 of the local reads is timed, with the matching weight,
- * which leaves at least 12,500 samples per second.
+ * which it was due. Every update and every forwarded or refused read is timed. From 2,000 reads
+ * per second, a random 1 in 2 to 1 in 64 of the local reads is timed, with the matching weight.
+ * From 25,000 on, that leaves at least 12,500 samples per second.
  */
 public final class MetricsRecorder implements AutoCloseable {
   /** The token of a read whose latency is not recorded. */
   public static final long NOT_TIMED = Long.MIN_VALUE;
 
   private static final long MIN_TIMED_READS_PER_SECOND = 12_500;
+
+  /**
+   * Light trading must run the untimed path too. It would otherwise be compiled at the opening,
+   * which no application without these measurements has to do.
+   */
+  private static final long MIN_SAMPLED_READS_PER_SECOND = 2_000;
+
   private static final int MAX_SAMPLING_WEIGHT = 64;
   private static final int REPORT_SLOT_COUNT = 25;
   private static final long REPORT_SLOT_NS = 2_000_000;
@@ -106,7 +113,10 @@ public final class MetricsRecorder implements AutoCloseable {
     }
     if (nowNs >= intervalEndNs) {
       double readRate = current.getReadCount() / intervals.get(intervalIndex).getDurationSeconds();
-      long weight = (long) (readRate / MIN_TIMED_READS_PER_SECOND);
+      long weight =
+          Math.max(
+              readRate >= MIN_SAMPLED_READS_PER_SECOND ? 2 : 1,
+              (long) (readRate / MIN_TIMED_READS_PER_SECOND));
       localReadWeight = Integer.highestOneBit(Math.clamp(weight, 1, MAX_SAMPLING_WEIGHT));
       current = writer.exchangeMeasurements(intervalIndex, current);
       while (nowNs >= intervalEndNs) {

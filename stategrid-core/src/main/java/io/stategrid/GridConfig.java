@@ -1,8 +1,5 @@
 package io.stategrid;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.function.Consumer;
 import static io.stategrid.internal.config.SettingParser.createError;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,8 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.stategrid.risk;
 
-import java.time.Duration;
-import io.stategrid.ProcessorContext;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

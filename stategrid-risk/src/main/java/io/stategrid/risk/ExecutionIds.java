@@ -141,7 +141,9 @@ final class ExecutionIds {
     return firstLeg == 0
         || firstLeg == ((instrument << 2) | (quantity < 0 ? 2 : 1))
         || context
-            .getRow(table, StringKeys.appendLeg(StringKeys.formatKey(executionId), instrument, quantity))
+            .getRow(
+                table,
+                StringKeys.appendLeg(StringKeys.formatKey(executionId), instrument, quantity))
             .exists();
   }
 

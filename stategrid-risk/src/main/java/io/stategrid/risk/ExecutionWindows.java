@@ -47,7 +47,8 @@ final class ExecutionWindows {
     long window = timeMs >> lengthBits;
     Row<Execution> row = getRow(context, window);
     row.copyBytes(Execution.CONTENT, timeBuffer.array(), 0);
-    if (!row.exists() || Long.compareUnsigned(timeMs - timeBuffer.getLong(0), renewalIntervalMs) > 0) {
+    if (!row.exists()
+        || Long.compareUnsigned(timeMs - timeBuffer.getLong(0), renewalIntervalMs) > 0) {
       row.setBytes(Execution.CONTENT, timeBuffer.putLong(0, timeMs).array(), 0, Long.BYTES);
     }
     return window;

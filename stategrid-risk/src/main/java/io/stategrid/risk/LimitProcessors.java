@@ -147,7 +147,8 @@ final class LimitProcessors {
   }
 
   /** An amount has no side, so unless the limit is a plain counter, it must fit on both. */
-  private static RiskStatus checkAmount(ProcessorContext context, Row<BookLimit> limit, boolean isCounter) {
+  private static RiskStatus checkAmount(
+      ProcessorContext context, Row<BookLimit> limit, boolean isCounter) {
     Row<BookControls> controls = BookControls.getRow(context);
     RiskStatus status = checkControls(context, controls, limit);
     if (status != RiskStatus.APPLIED) {

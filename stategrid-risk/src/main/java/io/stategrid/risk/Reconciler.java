@@ -390,9 +390,7 @@ public final class Reconciler {
 
   private Map<Long, SourceState> applySteps(Collection<Long> books, Kind kind) {
     List<Long> bookList = List.copyOf(books);
-    Iterator<SourceState> states =
-        applyAll(bookList, book -> submitStep(book, kind))
-            .iterator();
+    Iterator<SourceState> states = applyAll(bookList, book -> submitStep(book, kind)).iterator();
     Map<Long, SourceState> statesByBook = new LinkedHashMap<>();
     bookList.forEach(book -> statesByBook.put(book, states.next()));
     return statesByBook;

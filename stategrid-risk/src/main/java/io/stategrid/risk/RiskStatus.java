@@ -29,7 +29,8 @@ public enum RiskStatus {
   NO_VALID_MARK,
   /**
    * The book is not known to match its venues: it has a {@link BookSuspension}, an expired lease, a
-   * lagging source or an order with unbooked fills, or awaits its reconciliation after an upgrade or a loss.
+   * lagging source or an order with unbooked fills, or awaits its reconciliation after an upgrade
+   * or a loss.
    */
   UNRECONCILED,
   /** A release is greater than the limit counter, so it has been applied before. */

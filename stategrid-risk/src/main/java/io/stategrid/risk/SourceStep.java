@@ -47,7 +47,13 @@ record SourceStep(
   }
 
   SourceStep(
-      Kind kind, String source, long writerId, long statementId, long timeMs, String orderId, long listedCount) {
+      Kind kind,
+      String source,
+      long writerId,
+      long statementId,
+      long timeMs,
+      String orderId,
+      long listedCount) {
     this(kind, source, writerId, statementId, timeMs, orderId, listedCount, 0);
   }
 

@@ -28,7 +28,8 @@ final class UnmarkedPositions {
                     context.getRow(Position.TABLE, arguments.get().instrument());
                 // Release 0.3 let a trade replace a real mark, and stored the time of that.
                 boolean mayHaveHadMark =
-                    position.getInt(Position.MARK_WRITE_SECONDS) != 0 && BookUpgrade.isUpgraded(context);
+                    position.getInt(Position.MARK_WRITE_SECONDS) != 0
+                        && BookUpgrade.isUpgraded(context);
                 followPosition(context, position, isUnmarked(position) && !mayHaveHadMark);
                 result.set(new ChangeResult(RiskStatus.APPLIED));
               })

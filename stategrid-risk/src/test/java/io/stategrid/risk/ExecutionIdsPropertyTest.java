@@ -28,12 +28,17 @@ class ExecutionIdsPropertyTest extends BookFixture {
   private ExecutionIds ids = new ExecutionIds(TABLE, ExecutionIds.LARGE_BUCKET_COUNT);
 
   private final Processor<FillArguments, RiskResult> addProcessor =
-      Processor.of("test.add", 1, FillArguments.class, RiskResult.class, (context, value, _) -> {
-        FillArguments fill = value.get();
-        if (!ids.addFill(context, fill.instrument(), fill.quantity(), fill.executionId())) {
-          context.reject();
-        }
-      });
+      Processor.of(
+          "test.add",
+          1,
+          FillArguments.class,
+          RiskResult.class,
+          (context, value, _) -> {
+            FillArguments fill = value.get();
+            if (!ids.addFill(context, fill.instrument(), fill.quantity(), fill.executionId())) {
+              context.reject();
+            }
+          });
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})

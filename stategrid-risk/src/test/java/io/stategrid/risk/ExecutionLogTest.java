@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Table;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,8 +34,7 @@ class ExecutionLogTest extends BookFixture {
       timeMs += random.nextBoolean() ? 0 : random.nextLong(1L << random.nextInt(12));
       long entryMs = random.nextInt(20) == 0 ? timeMs - random.nextInt(10_000) : timeMs;
       long quantity = random.nextInt(10) == 0 ? random.nextInt(3) - 1 : random.nextLong() >> 20;
-      appendEntry(
-          new Entry(quantity, entryMs, entryMs - (random.nextInt(50) == 0 ? step : 0)));
+      appendEntry(new Entry(quantity, entryMs, entryMs - (random.nextInt(50) == 0 ? step : 0)));
       if (step % 25 == 0) {
         assertSum(entries.get(random.nextInt(entries.size())).timeMs + random.nextInt(2));
       }

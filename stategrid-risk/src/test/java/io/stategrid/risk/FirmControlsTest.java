@@ -1,13 +1,5 @@
 package io.stategrid.risk;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import static org.junit.jupiter.api.Assertions.fail;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.stategrid.Grid;
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -18,13 +10,21 @@ import static io.stategrid.risk.RiskStatus.UNRECONCILED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
+import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.risk.InMemoryCluster.Backup;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the hierarchy and the firm's halts bind, also after an outage or a loss. */
 @Timeout(60)
@@ -234,9 +234,11 @@ class FirmControlsTest {
         TradeArguments trade = new TradeArguments(part[0], part[1], 1, "e", "venue/a");
         firm.grid.update(BookFixture.MODEL.getTradeProcessor(), 1, trade).getValueOrThrow();
       }
-      assertEquals(RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, 1, 1, "c")));
+      assertEquals(
+          RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, 1, 1, "c")));
     }
-    assertEquals(RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "b")));
+    assertEquals(
+        RiskStatus.LIMIT_EXCEEDED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "b")));
     assertEquals(APPLIED, firm.reserveOrder(1, new OrderArguments(7, -1, 1, "outright")));
     controls.changeLimits(DESK, new LimitChange().setNetLimit(700));
     assertEquals(APPLIED, firm.reserveOrder(1, new OrderArguments(8, -1, 1, "d")));

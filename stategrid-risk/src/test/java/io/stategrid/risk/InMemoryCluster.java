@@ -125,7 +125,8 @@ final class InMemoryCluster {
               1,
               List.of(),
               IntStream.range(0, PARTITION_COUNT)
-                  .mapToObj(id -> new PartitionInfo(id, partitionEpoch, 1, List.of(), true, true, null))
+                  .mapToObj(
+                      id -> new PartitionInfo(id, partitionEpoch, 1, List.of(), true, true, null))
                   .toList());
       case "getClusterValue" -> clusterValues.getOrDefault((String) arguments[0], 0L);
       case "compareAndSetClusterValue" ->
@@ -180,7 +181,10 @@ final class InMemoryCluster {
                   case "getCallerMemberId" -> callerMemberId;
                   case "getLossEpoch" -> lossEpoch;
                   case "getPartitionTimeMs", "getWallTimeMs" -> timeMs;
-                  case "getClusterValue" -> isolatedIds.contains(getPartitionId(key)) ? 0L : clusterValues.getOrDefault((String) values[0], 0L);
+                  case "getClusterValue" ->
+                      isolatedIds.contains(getPartitionId(key))
+                          ? 0L
+                          : clusterValues.getOrDefault((String) values[0], 0L);
                   default -> method.invoke(book, values);
                 });
     Class<A> argumentType = processor.getArgumentSchema().getRecordType();

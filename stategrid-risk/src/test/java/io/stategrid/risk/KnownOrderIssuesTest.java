@@ -1,10 +1,10 @@
 package io.stategrid.risk;
 
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.Processor;
@@ -79,7 +79,6 @@ class KnownOrderIssuesTest {
     }
     assertTrue(controls.getUsage(DESK).worstCases().grossAmount() <= 1000);
   }
-
 
   @Test
   @ExpectedToFail("The position counts at its last mark.")

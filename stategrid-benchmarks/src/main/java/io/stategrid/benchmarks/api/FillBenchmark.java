@@ -106,7 +106,8 @@ public final class FillBenchmark {
     System.out.println(grid.getStatistics().counters());
     random = new FastRandom(1);
     counters = new long[SOURCE_COUNT];
-    cluster.crash(cluster.findPrimaryIndex(0) == primaryIndex ? primaryIndex : (primaryIndex + 2) % 3);
+    cluster.crash(
+        cluster.findPrimaryIndex(0) == primaryIndex ? primaryIndex : (primaryIndex + 2) % 3);
     long crashNs = System.nanoTime();
     submitFills(grid, 0, 1, 1, fillsPerSecond, Outcome.REJECTED);
     System.out.printf("outageMs=%d%n", (System.nanoTime() - crashNs) / 1_000_000);
@@ -152,7 +153,8 @@ public final class FillBenchmark {
     int source = random.nextInt(SOURCE_COUNT);
     book = rank % bookCount;
     fill.setLong(FillArguments.INSTRUMENT, rank / bookCount);
-    fill.setLong(FillArguments.QUANTITY, (1L + random.nextInt(100)) * (random.nextBoolean() ? 1 : -1));
+    fill.setLong(
+        FillArguments.QUANTITY, (1L + random.nextInt(100)) * (random.nextBoolean() ? 1 : -1));
     do {
       counters[source]++;
     } while (positionCount == 1 && random.nextDouble() < 0.7);
@@ -180,14 +182,16 @@ public final class FillBenchmark {
     } while (session.poll(completion));
   }
 
-  private static double computeIncrease(Map<String, Long> first, Map<String, Long> last, String name) {
+  private static double computeIncrease(
+      Map<String, Long> first, Map<String, Long> last, String name) {
     return last.getOrDefault(name, 0L) - first.getOrDefault(name, 0L);
   }
 
   private static long measureAgentCpuNs() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("stategrid-agent"))
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
   }
 }

@@ -62,7 +62,8 @@ public class TransportBenchmark {
           new FileHostRings(config.getSharedMemoryDirectory(), clusterName, "host" + index / 2);
       transports[index] =
           new HostTransport(config, index + 1, RawMonotonicClock.INSTANCE, endpoint, rings);
-      peers.add(new Peer(index + 1, rings.getHostInstanceId(), endpoint.getLocalAddress(), true, true));
+      peers.add(
+          new Peer(index + 1, rings.getHostInstanceId(), endpoint.getLocalAddress(), true, true));
     }
     for (HostTransport transport : transports) {
       transport.setPeers(peers);

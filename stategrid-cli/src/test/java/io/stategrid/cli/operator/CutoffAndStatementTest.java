@@ -341,7 +341,9 @@ final class CutoffAndStatementTest {
     cluster.runCommand("reconcile", "--confirm").assertMatches(0, "1 of 1 books");
     assertEquals(
         RiskStatus.APPLIED,
-        grid.update(RiskModel.RESERVE_FROM_COUNTER, 1, new AmountArguments(2000_0000)).value().status());
+        grid.update(RiskModel.RESERVE_FROM_COUNTER, 1, new AmountArguments(2000_0000))
+            .value()
+            .status());
   }
 
   private RiskStatus reserveOrder(String orderId, long quantity) {

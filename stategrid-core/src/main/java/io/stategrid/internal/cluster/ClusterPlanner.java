@@ -285,8 +285,7 @@ final class ClusterPlanner {
     stopStartNs = stopStartNs < 0 ? nowNs : stopStartNs;
     ReportIndex reports = new ReportIndex(state, detector);
     FailoverPlanner failover =
-        new FailoverPlanner(
-            state, detector, reports, List.of(), policy, new PrimaryChanges(state));
+        new FailoverPlanner(state, detector, reports, List.of(), policy, new PrimaryChanges(state));
     List<Assignment> assignments = new ArrayList<>();
     boolean isSealed = true;
     for (Assignment committed : state.assignments()) {

@@ -24,7 +24,8 @@ final class Coordinator {
 
   /**
    * After this long with only routine heartbeats, the only timers left are the expiries of cut
-   * links and slow hosts, and the balancing of primaries. A plan allocates about 2 KB per partition.
+   * links and slow hosts, and the balancing of primaries. A plan allocates about 2 KB per
+   * partition.
    */
   private static final long DORMANT_THRESHOLD_NS = 15_000_000_000L;
 

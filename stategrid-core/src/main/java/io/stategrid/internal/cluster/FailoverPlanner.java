@@ -280,7 +280,7 @@ final class FailoverPlanner {
     }
     candidates.sort(
         Comparator.comparingInt((Member member) -> rankTakeover(partitionId, assignment, member))
-.thenComparing(policy.compareCandidates(partitionId, true)));
+            .thenComparing(policy.compareCandidates(partitionId, true)));
     // A member that may own nothing can still hand its log to a primary from outside the sets.
     if (candidates.isEmpty()
         && !acceptLoss

@@ -254,7 +254,8 @@ final class FailureDetector {
 
   /** Returns whether the member has been silent for so long that its roles move for good. */
   boolean isReplaceable(long memberId) {
-    return nowNs - getHistory(memberId).contactNs > extendIfStarved(memberId, getReplacementTimeoutNs());
+    return nowNs - getHistory(memberId).contactNs
+        > extendIfStarved(memberId, getReplacementTimeoutNs());
   }
 
   boolean isExpired(long memberId) {

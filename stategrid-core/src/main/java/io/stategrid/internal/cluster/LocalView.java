@@ -102,7 +102,12 @@ final class LocalView {
       if (member.hasCallerId()) {
         newPeers.add(
             new Peer(
-                member.memberId(), member.hostInstanceId(), member.address(), member.isRunning(), member.ownPartitions() || !member.hostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX)));
+                member.memberId(),
+                member.hostInstanceId(),
+                member.address(),
+                member.isRunning(),
+                member.ownPartitions()
+                    || !member.hostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX)));
       }
     }
     if (!newPeers.equals(peers)) {

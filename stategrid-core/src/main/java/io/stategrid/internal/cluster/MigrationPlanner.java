@@ -180,7 +180,8 @@ final class MigrationPlanner {
     incrementCount(proposalCounts, next.getFirst().toReplicaId());
     if (!next.getFirst().equals(primary)) {
       Reason gain = policy.findGain(partitionId, primary, next.getFirst());
-      Reason reason = isLeaving(primary) ? Reason.LEAVING : Objects.requireNonNullElse(gain, Reason.PLACEMENT);
+      Reason reason =
+          isLeaving(primary) ? Reason.LEAVING : Objects.requireNonNullElse(gain, Reason.PLACEMENT);
       policy.recordMove(partitionId, primary.memberId(), next.getFirst(), reason);
       changes.addChange(partitionId, active, next.getFirst(), reason);
     }
@@ -270,7 +271,8 @@ final class MigrationPlanner {
     }
     Member successor =
         target.stream()
-            .filter(member -> !member.equals(primary) && policy.findGain(partitionId, primary, member) != null)
+            .filter(member ->
+                !member.equals(primary) && policy.findGain(partitionId, primary, member) != null)
             .filter(member -> isReady(partitionId, active, member))
             .min(policy.compareCandidates(partitionId, false))
             .orElse(primary);

@@ -48,7 +48,9 @@ final class MissingFrames {
       ClusterState state, FailureDetector detector, int partitionId) {
     Assignment assignment = state.assignments().get(partitionId);
     ReplicaSet active = assignment.active();
-    if (active == null || state.isRolledBack() || !Availability.hasRunningPrimary(state, assignment)) {
+    if (active == null
+        || state.isRolledBack()
+        || !Availability.hasRunningPrimary(state, assignment)) {
       return null;
     }
     long memberId = active.primary().memberId();

@@ -105,7 +105,8 @@ final class PrimaryPolicy {
 
   /** Returns why {@code candidate} should replace a running primary, or null if it should not. */
   @Nullable Reason findGain(int partitionId, Member primary, Member candidate) {
-    if (detector.isQuarantined(candidate.memberId()) || detector.getHostHealth().isStalling(candidate)) {
+    if (detector.isQuarantined(candidate.memberId())
+        || detector.getHostHealth().isStalling(candidate)) {
       return null;
     }
     if (detector.isSlow(primary.memberId())) {
@@ -117,7 +118,8 @@ final class PrimaryPolicy {
     // A capacity may date from cold code, so it forbids no relief that clearly lowers the peak.
     if (isReliefDue(partitionId, source)
         && destination.isLight()
-        && (hasRoom(candidate, partitionId) || newWeight < OwnerLoad.USABLE_CAPACITY_SHARE * source.getWeight())) {
+        && (hasRoom(candidate, partitionId)
+            || newWeight < OwnerLoad.USABLE_CAPACITY_SHARE * source.getWeight())) {
       return Reason.SATURATED;
     }
     // Roles move for balance only towards their homes, and so never in a cycle.

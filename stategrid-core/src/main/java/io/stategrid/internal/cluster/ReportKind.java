@@ -33,8 +33,8 @@ public enum ReportKind {
   /** By the primary; value = updates per second. */
   LOAD,
   /**
-   * By the primary: its agent has left requests waiting for some time. Value = the thousandths
-   * of that agent's time that this partition's callers take.
+   * By the primary: its agent has left requests waiting for some time. Value = the thousandths of
+   * that agent's time that this partition's callers take.
    */
   SATURATED,
 

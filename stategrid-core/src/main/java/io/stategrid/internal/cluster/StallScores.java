@@ -19,8 +19,8 @@ final class StallScores {
   private static final double MAX_SCORE = 25;
 
   /**
-   * {@link #MAX_SCORE} holds up to this many hosts, and then grows with the square root of their number. A
-   * larger cluster has more bursts, and more processes that a move disturbs.
+   * {@link #MAX_SCORE} holds up to this many hosts, and then grows with the square root of their
+   * number. A larger cluster has more bursts, and more processes that a move disturbs.
    */
   private static final double REFERENCE_HOST_COUNT = 10;
 

@@ -29,7 +29,11 @@ final class TargetPlanner {
   private final PartitionWeights weights;
   private boolean hasMoved;
 
-  private TargetPlanner(ClusterState state, List<List<Long>> groups, List<List<Long>> previousTargets, PartitionWeights weights) {
+  private TargetPlanner(
+      ClusterState state,
+      List<List<Long>> groups,
+      List<List<Long>> previousTargets,
+      PartitionWeights weights) {
     this.groups = groups;
     this.weights = weights;
     loads = new long[groups.size()];
@@ -42,7 +46,9 @@ final class TargetPlanner {
       ReplicaSet newest = assignment.getNewest();
       List<ReplicaId> replicas = newest == null ? new ArrayList<>() : newest.getReplicas();
       List<Long> nodeIds = replicas.stream().map(ReplicaId::nodeId).toList();
-      groupIndexByPartition[holders.size()] = findGroupIndex(nodeIds, previousTargets.isEmpty() ? List.of() : previousTargets.get(holders.size()));
+      groupIndexByPartition[holders.size()] =
+          findGroupIndex(
+              nodeIds, previousTargets.isEmpty() ? List.of() : previousTargets.get(holders.size()));
       currentSets.add(nodeIds);
       replicas.addAll(assignment.learners());
       holders.add(
@@ -55,11 +61,14 @@ final class TargetPlanner {
   }
 
   /**
-   * Returns each partition's node ids, its home first; or an empty list if {@code layout} has
-   * too few hosts for the required backups.
+   * Returns each partition's node ids, its home first; or an empty list if {@code layout} has too
+   * few hosts for the required backups.
    */
   static List<List<Long>> planTargets(
-      ClusterState state, OwnerLayout layout, List<List<Long>> previousTargets, PartitionWeights weights) {
+      ClusterState state,
+      OwnerLayout layout,
+      List<List<Long>> previousTargets,
+      PartitionWeights weights) {
     int backupCount =
         Availability.getTargetBackupCount(state.requiredBackups(), layout.ownersByHost().size());
     if (backupCount < state.requiredBackups()) {

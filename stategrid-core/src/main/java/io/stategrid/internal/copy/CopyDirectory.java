@@ -138,7 +138,8 @@ final class CopyDirectory {
     for (int i = 0; i < copies.size(); i++) {
       KnownCopy known = copies.get(i);
       known.refresh(context.getNowNs(), elapsedNs);
-      long timeoutNs = Math.max(writerTimeout.getTimeoutNs(), known.isStandby() ? MIN_STANDBY_TIMEOUT_NS : 0);
+      long timeoutNs =
+          Math.max(writerTimeout.getTimeoutNs(), known.isStandby() ? MIN_STANDBY_TIMEOUT_NS : 0);
       if (known.checkExpiry(timeoutNs) && !known.isStandby()) {
         writerTimeout.recordExpiry();
       }

@@ -74,7 +74,9 @@ final class CycleScheduler {
     return nowNs + toleranceNs >= batchEndNs ? CycleType.EVENT : CycleType.POLL;
   }
 
-  /** Makes this cycle a tick. The next one is half an interval late, unless this is called again. */
+  /**
+   * Makes this cycle a tick. The next one is half an interval late, unless this is called again.
+   */
   CycleType triggerTick() {
     nextTickNs = cycleStartNs + 3 * tickIntervalNs / 2;
     return CycleType.TICK;

@@ -180,7 +180,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
               conflation,
               rowMemoryMonitor,
               dutyCycle.getClosedLoopDetector(),
- dutyCycle.getRoundTrigger(),
+              dutyCycle.getRoundTrigger(),
               this::sendStatistics);
       context.addProblemSource(cluster::collectProblems);
       context.addProblemSource(consumer -> hostCopy.collectProblems(cluster.getStatus(), consumer));

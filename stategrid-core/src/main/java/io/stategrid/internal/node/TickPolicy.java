@@ -65,7 +65,7 @@ final class TickPolicy {
   }
 
   void setMembers(List<Member> members) {
-    long hostCount = 
+    long hostCount =
         members.stream()
             .filter(member -> !member.hostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX))
             .mapToLong(Member::hostInstanceId)

@@ -327,9 +327,7 @@ final class Primary implements RowSource {
   /** Returns for how long the backups have renewed the lease, but not received the next entry. */
   long measureStallNs() {
     long nextIndex = followers.getReplicatedIndex() + 1;
-    if (nextIndex != stalledIndex
-        || !hasLease
-        || !followers.isAwaitingReceipt()) {
+    if (nextIndex != stalledIndex || !hasLease || !followers.isAwaitingReceipt()) {
       stalledIndex = nextIndex;
       stallStartRunTimeNs = context.getRunTimeNs();
     }

@@ -112,7 +112,12 @@ public final class FrameAgeMonitor {
       reportedAgeNs = ageNs;
       nextReportNs = nowNs + REPORT_INTERVAL_NS;
       long neededDelayNs = ageNs + ageNs / AGE_PER_MARGIN - stalenessNs;
-      context.getWriter().begin(MessageType.FRAME_AGE).putLong(neededDelayNs).putByte((byte) getOverduePercent()).send(primaryMemberId);
+      context
+          .getWriter()
+          .begin(MessageType.FRAME_AGE)
+          .putLong(neededDelayNs)
+          .putByte((byte) getOverduePercent())
+          .send(primaryMemberId);
     }
   }
 

@@ -103,7 +103,7 @@ final class HopSelector {
     long endNs =
         target.outageStartNs
             + (outage == Outage.MOST_LINKS ? target.health.getProbeTimeoutNs() : 0)
- + reportSkewNs;
+            + reportSkewNs;
     if (outage == Outage.NONE || nowNs >= endNs) {
       return false;
     }

@@ -88,7 +88,8 @@ final class HostProber {
   /** Asks the members in turn: the known relay may be dead, and any reply names the current one. */
   private void requestReply(RemoteHost host, long nowNs) {
     Link member = host.members.get(Math.floorMod(host.unansweredProbeCount++, host.members.size()));
-    long retryDelayNs = Math.max(RETRY_STEP_NS, 2 * router.getTickIntervalNs()) * host.unansweredProbeCount;
+    long retryDelayNs =
+        Math.max(RETRY_STEP_NS, 2 * router.getTickIntervalNs()) * host.unansweredProbeCount;
     host.nextProbeNs = nowNs + Math.min(retryDelayNs, LinkHealth.PROBE_INTERVAL_NS);
     sendProbe(member, PacketFormat.REPLY_REQUESTED);
   }

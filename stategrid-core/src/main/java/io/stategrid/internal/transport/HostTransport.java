@@ -185,7 +185,8 @@ public final class HostTransport implements Transport {
     } else if (bypass.isUsedFor(buffer, offset)) {
       sendToHost(link.host.getRelay().peer.memberId(), buffer, offset, length);
     } else {
-      relayChannel.sendMessage(SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
+      relayChannel.sendMessage(
+          SiblingRings.OUTBOUND_HOST_MESSAGE, targetId, buffer, offset, length);
     }
   }
 

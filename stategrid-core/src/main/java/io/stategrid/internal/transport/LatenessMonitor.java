@@ -55,7 +55,11 @@ final class LatenessMonitor {
     boolean isChanged = false;
     for (int index = 0; index < count; index++) {
       isChanged |=
-          neighbours.get(index).health.lateness.updateState(dueSendTimeNs, timeoutNs, elapsedNs, maxLateShare);
+          neighbours
+              .get(index)
+              .health
+              .lateness
+              .updateState(dueSendTimeNs, timeoutNs, elapsedNs, maxLateShare);
     }
     return isChanged;
   }

@@ -28,7 +28,12 @@ final class Outbox {
   private int rotation;
   private boolean hasLocalBroadcast;
 
-  Outbox(TransportContext context, PeerTable peers, Router router, PacketWriter writer, RelayBypass bypass) {
+  Outbox(
+      TransportContext context,
+      PeerTable peers,
+      Router router,
+      PacketWriter writer,
+      RelayBypass bypass) {
     this.peers = peers;
     this.bypass = bypass;
     this.endpoint = context.endpoint();
@@ -69,7 +74,8 @@ final class Outbox {
    * Sends a message of the local host to a member of another host or, if {@code type} is {@link
    * SiblingRings#OUTBOUND_HOST_MESSAGE}, to all members of that host.
    */
-  void routeRecord(int type, long source, long targetId, DirectBuffer buffer, int offset, int length) {
+  void routeRecord(
+      int type, long source, long targetId, DirectBuffer buffer, int offset, int length) {
     Link link = peers.findLink(targetId);
     if (link == null || link.host == null) {
       counters.increment(Counter.MESSAGES_DROPPED);
@@ -130,7 +136,8 @@ final class Outbox {
         ? target == 0 || target == host.hostInstanceId
         : link != null && host.equals(link.host)) {
       counters.increment(Counter.MESSAGES_RESENT);
-      routeFrame(host, kind, source, isBroadcast ? host.hostInstanceId : target, buffer, offset, length);
+      routeFrame(
+          host, kind, source, isBroadcast ? host.hostInstanceId : target, buffer, offset, length);
     }
   }
 

@@ -171,7 +171,9 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
         && host.health.observeHeartbeat(
             packet,
             nowNs,
-            bounds.getLowNs(nowNs) - meter.getInboundDelayMs() * 1_000_000L - Math.max(0, router.getTickIntervalNs() - SHORT_TICK_NS),
+            bounds.getLowNs(nowNs)
+                - meter.getInboundDelayMs() * 1_000_000L
+                - Math.max(0, router.getTickIntervalNs() - SHORT_TICK_NS),
             host.isNeighbour)) {
       router.invalidateRoutes();
     }

@@ -98,7 +98,8 @@ final class PacketWriter {
         request.getLong(PacketFormat.SOURCE_HOST_OFFSET),
         request.getLong(PacketFormat.SEND_TIME_OFFSET),
         receiveTimeNs);
-    head.putLong(PacketFormat.ACKNOWLEDGEMENT_OFFSET, request.getLong(PacketFormat.SEND_TIME_OFFSET));
+    head.putLong(
+        PacketFormat.ACKNOWLEDGEMENT_OFFSET, request.getLong(PacketFormat.SEND_TIME_OFFSET));
     transmit(address, memberId, PacketFormat.REPLY, host, null, noFrames, noFrames);
   }
 

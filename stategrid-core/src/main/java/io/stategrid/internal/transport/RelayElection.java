@@ -104,7 +104,9 @@ final class RelayElection {
     return hasRelayOnlyDirectRoutes;
   }
 
-  /** Returns false from when this process, as the relay, got no acknowledgement until it gets one. */
+  /**
+   * Returns false from when this process, as the relay, got no acknowledgement until it gets one.
+   */
   boolean isConnected() {
     return (status & CONNECTED) != 0 && !isBlocked;
   }
@@ -163,8 +165,7 @@ final class RelayElection {
 
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
-    if (isRelay()
-        && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + computeTimeoutNs()) {
+    if (isRelay() && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + computeTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
   }
@@ -181,8 +182,7 @@ final class RelayElection {
     }
     setStatus(UNPAUSED, nowNs > recoveryEndNs);
     timeout.observeGap(nowNs - lastHeartbeatNs);
-    long stallNs =
-        Math.max(0, nowNs - lastHeartbeatNs - Math.max(MIN_TIMEOUT_NS, tickIntervalNs));
+    long stallNs = Math.max(0, nowNs - lastHeartbeatNs - Math.max(MIN_TIMEOUT_NS, tickIntervalNs));
     lastConnectedNs = Math.min(nowNs, lastConnectedNs + stallNs);
     extendRelayDeadline(stallNs, nowNs);
     lastHeartbeatNs = nowNs;

@@ -43,7 +43,8 @@ final class Router {
     this.localHostId = localHostId;
     this.fanOut = fanOut;
     this.counters = counters;
-    selector = new HopSelector(peers, neighbours, new HostLayout(List.of(), localHostId, fanOut), 0);
+    selector =
+        new HopSelector(peers, neighbours, new HostLayout(List.of(), localHostId, fanOut), 0);
   }
 
   void setFanOut(FanOut newFanOut, long nowNs) {

@@ -311,7 +311,7 @@ final class FakeCluster {
     for (int endMs = nowMs + durationMs; nowMs < endMs; ) {
       nowMs++;
       Objects.requireNonNullElse(broadcastsByTimeMs.remove(nowMs), List.<Runnable>of())
-.forEach(Runnable::run);
+          .forEach(Runnable::run);
       for (Node process : processes) {
         if (process.isScheduled()) {
           process.activeMs++;

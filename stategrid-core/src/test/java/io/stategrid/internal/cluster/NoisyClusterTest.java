@@ -55,7 +55,8 @@ final class NoisyClusterTest {
   @Test
   void starvedHostsLoseTheirPrimariesWithinSecondsAndGetNoneBack() {
     List<Node> starved = IntStream.of(0, 1, 20, 21, 40).mapToObj(cluster::getPrimary).toList();
-    ToIntFunction<Node> percent = process -> starved.contains(process) ? 30 : getTracePercent(process);
+    ToIntFunction<Node> percent =
+        process -> starved.contains(process) ? 30 : getTracePercent(process);
 
     replayTraces(3, percent);
     while (sampleIndex < 60) {

@@ -62,7 +62,11 @@ final class PrimaryPolicyTest {
   @Test
   void hotPartitionsThatFitNowhereDoNotCirculate() {
     List<Integer> hotIds =
-        IntStream.range(0, 24).filter(id -> owner.equals(cluster.getPrimary(id))).limit(4).boxed().toList();
+        IntStream.range(0, 24)
+            .filter(id -> owner.equals(cluster.getPrimary(id)))
+            .limit(4)
+            .boxed()
+            .toList();
     IntStream.range(0, 24).forEach(id -> cluster.loads.put(id, hotIds.contains(id) ? 2_600 : 0));
     List<ReplicaSet> initialSets = cluster.getNewestSets();
     cluster.runFor(15_000);

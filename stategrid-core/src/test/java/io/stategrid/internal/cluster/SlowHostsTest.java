@@ -85,7 +85,8 @@ final class SlowHostsTest {
     cluster.waitUntil(cluster::isServing, 100);
     List<MemberProblem> problems = new ArrayList<>();
     first.agent.collectProblems(problems::add);
-    assertTrue(problems.getFirst().message().contains("66% of the other hosts"), problems::toString);
+    assertTrue(
+        problems.getFirst().message().contains("66% of the other hosts"), problems::toString);
   }
 
   private void setSlow(Node process, boolean isSlow) {

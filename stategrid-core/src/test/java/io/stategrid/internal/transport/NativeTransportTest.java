@@ -119,7 +119,8 @@ class NativeTransportTest {
       transports.add(
           new HostTransport(
               builder.build(), index + 1, RawMonotonicClock.INSTANCE, endpoint, rings));
-      peers.add(new Peer(index + 1, rings.getHostInstanceId(), endpoint.getLocalAddress(), true, true));
+      peers.add(
+          new Peer(index + 1, rings.getHostInstanceId(), endpoint.getLocalAddress(), true, true));
     }
     transports.forEach(transport -> transport.setPeers(peers));
   }

@@ -38,7 +38,13 @@ final class TestProcess implements DatagramEndpoint, MessageHandler {
     this.network = network;
     this.host = host;
     long memberId = network.random.nextLong();
-    peer = new Peer(memberId, host.getHostInstanceId(), config.getBindAddress(), true, !config.getHostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX));
+    peer =
+        new Peer(
+            memberId,
+            host.getHostInstanceId(),
+            config.getBindAddress(),
+            true,
+            !config.getHostName().startsWith(Peer.COMMAND_HOST_NAME_PREFIX));
     sourceAddress = peer.address();
     transport = new HostTransport(config, memberId, host.clock, this, host);
     transport.setTickIntervalNs(TestNetwork.TICK_NS);

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * allocates nothing and does no I/O.
  *
  * <p>A call is counted in the second in which it ends, but its latency belongs to the phase in
- * which it was due. Every update and every forwarded or refused read is timed. From 2,000 reads
- * per second, a random 1 in 2 to 1 in 64 of the local reads is timed, with the matching weight.
- * From 25,000 on, that leaves at least 12,500 samples per second.
+ * which it was due. Every update and every forwarded or refused read is timed. From 2,000 reads per
+ * second, a random 1 in 2 to 1 in 64 of the local reads is timed, with the matching weight. From
+ * 25,000 on, that leaves at least 12,500 samples per second.
  */
 public final class MetricsRecorder implements AutoCloseable {
   /** The token of a read whose latency is not recorded. */

@@ -95,7 +95,8 @@ final class BlockingCaller {
   private void updateBook(int index, MetricsRecorder metrics) {
     int book = firstBook + index;
     long callNs = System.nanoTime();
-    UpdateResult<RiskResult> result = grid.update(RiskModel.RESERVE_FROM_COUNTER, book, new AmountArguments(1));
+    UpdateResult<RiskResult> result =
+        grid.update(RiskModel.RESERVE_FROM_COUNTER, book, new AmountArguments(1));
     boolean isApplied = result.outcome() == Outcome.APPLIED;
     metrics.recordBlockingUpdate(System.nanoTime() - callNs, isApplied);
     if (isApplied) {

@@ -76,7 +76,8 @@ class ExecutionIdRetentionTest {
       long[] ids = random.longs(100).toArray();
       assertFills(grid, RiskStatus.APPLIED, ids);
 
-      CatalogChanges.applyChange(grid.cluster, CatalogChange.setRetention("risk.executions", Duration.ofHours(1)));
+      CatalogChanges.applyChange(
+          grid.cluster, CatalogChange.setRetention("risk.executions", Duration.ofHours(1)));
       grid.cluster.runFor(Duration.ofSeconds(5));
       assertFills(grid, RiskStatus.APPLIED, random.longs(250).toArray());
 
@@ -94,8 +95,10 @@ class ExecutionIdRetentionTest {
   private void assertFills(CounterCluster grid, RiskStatus expected, long... ids) {
     var client = grid.getPrimary().getClient();
     LongStream.of(ids)
-        .mapToObj(id -> client.updateAsync(model.getFillProcessor(), KEY, new FillArguments(1, 1, id)))
+        .mapToObj(
+            id -> client.updateAsync(model.getFillProcessor(), KEY, new FillArguments(1, 1, id)))
         .toList()
-        .forEach(future -> assertEquals(expected, grid.cluster.awaitResult(future).value().status()));
+        .forEach(
+            future -> assertEquals(expected, grid.cluster.awaitResult(future).value().status()));
   }
 }

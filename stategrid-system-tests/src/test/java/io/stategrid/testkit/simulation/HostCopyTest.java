@@ -356,7 +356,9 @@ class HostCopyTest {
     assertEquals(writers, listWriters(host));
   }
 
-  /** A hypervisor that withholds single cores stops some processes, while others see them silent. */
+  /**
+   * A hypervisor that withholds single cores stops some processes, while others see them silent.
+   */
   @Test
   void longStallsOfTheWritersStartNoImport() {
     startClients(4, config -> config.setStandbyCopy(true));

@@ -88,7 +88,11 @@ class UpgradeTest {
         builder -> model.registerWith(builder).addTable(DESKS).set("durability", durability);
     try (ReleasedDirectories cluster = new ReleasedDirectories(archiveName + ".zip", directory)) {
       List<Grid> members = cluster.restartMembers(configurer);
-      members.getFirst().getConfig().getJoinHooks().forEach(hook -> hook.accept(members.getFirst()));
+      members
+          .getFirst()
+          .getConfig()
+          .getJoinHooks()
+          .forEach(hook -> hook.accept(members.getFirst()));
       assertTrue(members.getFirst().getClusterValue("risk.old_orders_expiry_ms") > 1);
       members.forEach(UpgradeTest::assertReleasedRows);
       getBooks().parallel().forEach(book -> assertExecutionIdsAreKnown(members.get(1), book));

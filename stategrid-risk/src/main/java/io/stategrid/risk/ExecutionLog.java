@@ -1,6 +1,7 @@
 package io.stategrid.risk;
 
 import io.stategrid.BytesField;
+import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -17,10 +18,12 @@ import java.time.Duration;
  * @param earlierMaxTimeMs the latest time in all earlier pages
  * @param entries as release 0.4 stored them: the signed quantity, the time and the original trade's
  *     time of each execution
- * @param packedEntries the {@link ExecutionEntries} of any later page
+ * @param packedLength the used bytes of {@code packedEntries}
+ * @param packedEntries the {@link LogEntries} of any later page
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
-record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[] packedEntries) {
+record ExecutionLog(
+    long pageIndex, long earlierMaxTimeMs, byte[] entries, int packedLength, byte[] packedEntries) {
   /** The rows have the retention that {@link RiskModel} declares, which is at least this long. */
   static final Table<ExecutionLog> TABLE = createTable(Duration.ofMillis(1));
 
@@ -34,22 +37,26 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
       TABLE.getSchema().getLongField("earlierMaxTimeMs");
   private static final BytesField<ExecutionLog> ENTRIES =
       TABLE.getSchema().getBytesField("entries");
-  private static final BytesField<ExecutionLog> PACKED_ENTRIES =
+  static final IntField<ExecutionLog> PACKED_LENGTH = TABLE.getSchema().getIntField("packedLength");
+  static final BytesField<ExecutionLog> PACKED_ENTRIES =
       TABLE.getSchema().getBytesField("packedEntries");
 
   /**
    * Each execution replicates the newest page, so pages are short. One entry of 31 bytes can exceed
    * this length, and 256 such pages still fit a row.
    */
-  private static final int PAGE_LENGTH = 20;
+  private static final int PAGE_LENGTH = 24;
+
+  /** A row of constant length is overwritten within its slot, and zeros cost little in the log. */
+  private static final int PADDED_HEAD_LENGTH = 32;
 
   private static final int MERGED_PAGE_COUNT = 16;
   private static final int MAX_MERGED_PAGE_COUNT = 256;
 
-  private static final ThreadLocal<ExecutionEntries> ENTRY_BUFFER =
-      ThreadLocal.withInitial(ExecutionEntries::new);
-  private static final ThreadLocal<ExecutionEntries> MERGE_BUFFER =
-      ThreadLocal.withInitial(ExecutionEntries::new);
+  private static final ThreadLocal<LogEntries> ENTRY_BUFFER =
+      ThreadLocal.withInitial(LogEntries::new);
+  private static final ThreadLocal<LogEntries> MERGE_BUFFER =
+      ThreadLocal.withInitial(LogEntries::new);
 
   static Table<ExecutionLog> createTable(Duration retention) {
     return Table.ofReplicasOnly(RiskModel.EXECUTION_LOG_NAME, ExecutionLog.class, retention);
@@ -61,7 +68,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
     if (!head.exists()) {
       migrateHead(context.getRow(TABLE, instrument), head);
     }
-    ExecutionEntries entries = loadEntries(head);
+    LogEntries entries = loadEntries(head);
     if (!entries.addEntry(quantity, timeMs, tradeTimeMs, PAGE_LENGTH)) {
       long maxTimeMs = entries.getMaxTimeMs();
       long pageCount = head.getLong(PAGE_INDEX) + 1;
@@ -71,13 +78,13 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
               : pageCount % MERGED_PAGE_COUNT == 0 ? MERGED_PAGE_COUNT : 1;
       Row<ExecutionLog> fullPage = getFullPage(context, instrument, pageCount - 1);
       mergePages(context, instrument, pageCount - mergedCount, head, fullPage)
-          .storeEntries(fullPage, PACKED_ENTRIES);
+          .storeEntries(fullPage, 0);
       head.setLong(PAGE_INDEX, pageCount);
       head.setLong(EARLIER_MAX_TIME_MS, maxTimeMs);
       entries.clearEntries(maxTimeMs);
       entries.addEntry(quantity, timeMs, tradeTimeMs);
     }
-    entries.storeEntries(head, PACKED_ENTRIES);
+    entries.storeEntries(head, PADDED_HEAD_LENGTH);
   }
 
   /**
@@ -97,7 +104,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
       page = context.getRow(TABLE, instrument);
     }
     while (page.exists()) {
-      for (ExecutionEntries entries = loadEntries(page); entries.seekNextEntry(); ) {
+      for (LogEntries entries = loadEntries(page); entries.seekNextEntry(); ) {
         if (entries.getTimeMs() >= cutoffMs) {
           sum = Math.addExact(sum, entries.getQuantity());
           if (entries.getTradeTimeMs() < cutoffMs) {
@@ -121,7 +128,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
    * that page. It starts after any page that has expired or is of release 0.4, and writes that
    * start to {@code target}.
    */
-  private static ExecutionEntries mergePages(
+  private static LogEntries mergePages(
       ProcessorContext context,
       long instrument,
       long firstIndex,
@@ -130,7 +137,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
     long pageIndex = lastPage.getLong(PAGE_INDEX);
     Row<ExecutionLog> previousPage =
         pageIndex > firstIndex ? getFullPage(context, instrument, pageIndex - 1) : null;
-    ExecutionEntries merged;
+    LogEntries merged;
     if (previousPage != null && previousPage.getLength(PACKED_ENTRIES) > 0) {
       merged = mergePages(context, instrument, firstIndex, previousPage, target);
       previousPage.delete();
@@ -140,17 +147,17 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
       merged = MERGE_BUFFER.get();
       merged.clearEntries(lastPage.getLong(EARLIER_MAX_TIME_MS));
     }
-    for (ExecutionEntries entries = loadEntries(lastPage); entries.seekNextEntry(); ) {
+    for (LogEntries entries = loadEntries(lastPage); entries.seekNextEntry(); ) {
       merged.addEntry(entries.getQuantity(), entries.getTimeMs(), entries.getTradeTimeMs());
     }
     return merged;
   }
 
   /** Overwrites the result of the previous call. */
-  private static ExecutionEntries loadEntries(Row<ExecutionLog> page) {
-    ExecutionEntries entries = ENTRY_BUFFER.get();
+  private static LogEntries loadEntries(Row<ExecutionLog> page) {
+    LogEntries entries = ENTRY_BUFFER.get();
     long earlierMaxTimeMs = page.getLong(EARLIER_MAX_TIME_MS);
-    entries.loadEntries(page, PACKED_ENTRIES, earlierMaxTimeMs);
+    entries.loadEntries(page, earlierMaxTimeMs);
     if (page.getLength(ENTRIES) > 0) {
       for (ByteBuffer stored = ByteBuffer.wrap(page.getBytes(ENTRIES)); stored.hasRemaining(); ) {
         entries.addEntry(stored.getLong(), stored.getLong(), stored.getLong());
@@ -165,7 +172,7 @@ record ExecutionLog(long pageIndex, long earlierMaxTimeMs, byte[] entries, byte[
     if (storedHead.exists()) {
       head.setLong(PAGE_INDEX, storedHead.getLong(PAGE_INDEX));
       head.setLong(EARLIER_MAX_TIME_MS, storedHead.getLong(EARLIER_MAX_TIME_MS));
-      loadEntries(storedHead).storeEntries(head, PACKED_ENTRIES);
+      loadEntries(storedHead).storeEntries(head, PADDED_HEAD_LENGTH);
       storedHead.delete();
     }
   }

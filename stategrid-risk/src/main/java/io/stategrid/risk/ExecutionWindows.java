@@ -3,7 +3,6 @@ package io.stategrid.risk;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 
@@ -15,6 +14,9 @@ import java.util.Objects;
  * retention in the catalog applies. For one thread.
  */
 final class ExecutionWindows {
+  /** Counters need a stream each, and seldom another. Each random id would get its own. */
+  static final int MAX_NEW_STREAM_COUNT = 1024;
+
   private static final int MIN_WINDOW_COUNT = 64;
 
   /**
@@ -24,34 +26,49 @@ final class ExecutionWindows {
   private static final int RENEWAL_DIVISOR = 8192;
 
   private final Table<Execution> table;
+  private final int maxNewStreamCount;
   private final long retentionMs;
   private final long renewalIntervalMs;
 
   /** Windows have a power of two as their length, so those of two retentions have other numbers. */
   private final int lengthBits;
 
-  private final ByteBuffer timeBuffer = ByteBuffer.allocate(Long.BYTES);
-
-  ExecutionWindows(Table<Execution> table) {
+  ExecutionWindows(Table<Execution> table, int maxNewStreamCount) {
     this.table = table;
+    this.maxNewStreamCount = maxNewStreamCount;
     Duration retention = Objects.requireNonNull(table.getRetention());
     retentionMs = retention.toMillis();
     renewalIntervalMs = Math.min(1000, retentionMs / RENEWAL_DIVISOR);
     lengthBits = Long.SIZE - 1 - Long.numberOfLeadingZeros(retentionMs / MIN_WINDOW_COUNT | 1);
   }
 
-  /** Returns the current window, and keeps it from expiring within the retention. */
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated on the heap.
+  /**
+   * Returns the current window, which is never 0, and keeps it from expiring within the retention.
+   */
   long renewWindow(ProcessorContext context) {
     long timeMs = context.getPartitionTimeMs();
-    long window = timeMs >> lengthBits;
-    Row<Execution> row = getRow(context, window);
-    row.copyBytes(Execution.CONTENT, timeBuffer.array(), 0);
-    if (!row.exists()
-        || Long.compareUnsigned(timeMs - timeBuffer.getLong(0), renewalIntervalMs) > 0) {
-      row.setBytes(Execution.CONTENT, timeBuffer.putLong(0, timeMs).array(), 0, Long.BYTES);
+    long window = (timeMs >>> lengthBits) + 1;
+    Row<ExecutionCounters> counters = ExecutionCounters.getRow(context);
+    long ageMs = timeMs - counters.getLong(ExecutionCounters.RENEWAL_TIME_MS);
+    if (counters.getLong(ExecutionCounters.WINDOW) != window
+        || ageMs < 0
+        || ageMs > renewalIntervalMs) {
+      counters.setLong(ExecutionCounters.WINDOW, window);
+      counters.setLong(ExecutionCounters.RENEWAL_TIME_MS, timeMs);
+      Row<Execution> row = getRow(context, window);
+      row.setInt(Execution.CHILD_COUNT, row.getInt(Execution.CHILD_COUNT));
     }
     return window;
+  }
+
+  /** Counts a new stream, unless the book has had too many in the current {@code window}. */
+  boolean tryAddStream(ProcessorContext context, long window) {
+    Row<Execution> row = getRow(context, window);
+    int streamCount = row.getInt(Execution.CHILD_COUNT);
+    if (streamCount < maxNewStreamCount) {
+      row.setInt(Execution.CHILD_COUNT, streamCount + 1);
+    }
+    return streamCount < maxNewStreamCount;
   }
 
   boolean isExpired(ProcessorContext context, long window) {
@@ -60,7 +77,7 @@ final class ExecutionWindows {
 
   /** Returns whether the window has expired, but reads its row only if the clock suggests that. */
   boolean isRemovable(ProcessorContext context, long window) {
-    long ageMs = context.getPartitionTimeMs() - (window << lengthBits);
+    long ageMs = context.getPartitionTimeMs() - ((window - 1) << lengthBits);
     return (ageMs < 0 || ageMs > retentionMs) && isExpired(context, window);
   }
 

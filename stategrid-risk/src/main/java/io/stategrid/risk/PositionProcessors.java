@@ -20,8 +20,7 @@ final class PositionProcessors {
   PositionProcessors(Duration executionRetention) {
     Table<Execution> table = Execution.createTable(executionRetention);
     executionTable = table;
-    executionIds =
-        ThreadLocal.withInitial(() -> new ExecutionIds(table, ExecutionIds.LARGE_BUCKET_COUNT));
+    executionIds = ThreadLocal.withInitial(() -> new ExecutionIds(table));
   }
 
   Table<Execution> getExecutionTable() {

@@ -345,7 +345,8 @@ public final class RiskModel {
             ImportFence.TABLE,
             LimitProcessors.AMOUNT_TABLE,
             positions.getExecutionTable(),
-            ExecutionIds.BUCKET_TABLE,
+            ExecutionIndex.TABLE,
+            ExecutionCounters.TABLE,
             trades.getTradeTable(),
             stored.getReportTable());
   }

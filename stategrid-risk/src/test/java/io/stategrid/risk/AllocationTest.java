@@ -20,8 +20,9 @@ class AllocationTest implements ProcessorContext {
   private static final int CALL_COUNT = 20_000;
 
   private final IdentityHashMap<Table<?>, Row<?>> rows = new IdentityHashMap<>();
-  private final TreeMap<StringBuilder, Row<?>> executionRows = new TreeMap<>();
+  private final TreeMap<CharSequence, Row<?>> executionRows = new TreeMap<>(CharSequence::compare);
   private final StringBuilder executionKey = new StringBuilder();
+  private final StringBuilder longKey = new StringBuilder();
   private final Value<RiskResult> result = RiskResult.SCHEMA.newValue();
   private int rejectionCount;
   private long instrument = 7;
@@ -56,12 +57,12 @@ class AllocationTest implements ProcessorContext {
     // The first round loads the classes, and creates the rows that the second one reuses.
     for (int round = 0; round < 2; round++) {
       executionRows.values().forEach(Row::delete);
-      getRow(ExecutionIds.BUCKET_TABLE, instrument).delete();
+      getRow(ExecutionIndex.TABLE, instrument).set(new ExecutionIndex(1, 0, 0, 0, 0));
       getRow(ExecutionLog.HEAD_TABLE, instrument).delete();
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       for (int index = 1; index <= CALL_COUNT; index++) {
         elapsedMs = index;
-        fill.setLong(FillArguments.EXECUTION_ID, 3L * index);
+        fill.setLong(FillArguments.EXECUTION_ID, index % 2 == 0 ? (1L << 20) + index : index);
         mark.setLong(MarkArguments.PRICE, index);
         runProcessor(RiskModel.MARK, mark);
         runProcessor(model.getFillProcessor(), fill);
@@ -86,23 +87,20 @@ class AllocationTest implements ProcessorContext {
 
   @Override
   public <T> Row<T> getRow(Table<T> table, long key) {
-    Row<T> row = getRow(table, "").setKey(key);
-    if (table.getRetention() != null) {
-      row.delete(); // No earlier release has stored a row.
-    }
-    return row;
+    longKey.setLength(0);
+    return getRow(table, longKey.append(key)).setKey(key);
   }
 
   @Override
   @SuppressWarnings("unchecked") // The table created the row.
   public <T> Row<T> getRow(Table<T> table, CharSequence key) {
-    if (table.getRetention() == null || key.isEmpty()) {
+    if (table.getRetention() == null) {
       return (Row<T>) rows.computeIfAbsent(table, Table::newRow);
     }
     executionKey.setLength(0);
     executionKey.append(table.getName()).append(key);
     if (!executionRows.containsKey(executionKey)) {
-      executionRows.put(new StringBuilder(executionKey), table.newRow());
+      executionRows.put(executionKey.toString(), table.newRow());
     }
     return (Row<T>) executionRows.get(executionKey);
   }

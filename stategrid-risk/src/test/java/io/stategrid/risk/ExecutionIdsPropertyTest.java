@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@link ExecutionIds} with a map of each fill to its time. */
@@ -25,7 +27,7 @@ class ExecutionIdsPropertyTest extends BookFixture {
   private static final Table<Execution> TABLE = Execution.createTable(RETENTION);
   private static final long[] INSTRUMENTS = {0, 1, 128, -1, Long.MIN_VALUE, 1L << 62};
 
-  private ExecutionIds ids = new ExecutionIds(TABLE, ExecutionIds.LARGE_BUCKET_COUNT);
+  private ExecutionIds ids = new ExecutionIds(TABLE);
 
   private final Processor<FillArguments, RiskResult> addProcessor =
       Processor.of(
@@ -40,11 +42,17 @@ class ExecutionIdsPropertyTest extends BookFixture {
             }
           });
 
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("ids.seedCount", 20));
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  @MethodSource("listSeeds")
   void recognizesExactlyTheFillsWithinTheRetention(int seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-    ids = new ExecutionIds(TABLE, new int[] {1, 8, ExecutionIds.LARGE_BUCKET_COUNT}[seed % 3]);
+    ids =
+        new ExecutionIds(
+            TABLE, new int[] {1024, 3, 0, 20, 1}[seed % 5], new int[] {1, 8, 1 << 18}[seed % 3]);
     long[] counters = random.longs(1 + random.nextInt(20)).toArray();
     List<Fill> fills = new ArrayList<>();
     Map<Fill, Long> timesMs = new HashMap<>();
@@ -112,10 +120,25 @@ class ExecutionIdsPropertyTest extends BookFixture {
     assertFalse(addFill(new Fill(1, 1, 2)));
   }
 
+  @Test
+  void keepsLateIdWhileTheEarlierIdsOfItsStreamExpire() {
+    addFill(new Fill(1, 1, 9));
+    book.advanceTime(Duration.ofDays(6));
+    addFill(new Fill(1, 1, 5));
+    book.advanceTime(Duration.ofDays(6));
+    assertFalse(addFill(new Fill(1, 1, 5)));
+  }
+
+  @Test
+  void streamIsNoFillOfEarlierRelease() {
+    assertTrue(addFill(new Fill(1, 1, 5L << 24)));
+    assertTrue(addFill(new Fill(1, 1, 5)));
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, ExecutionIds.LARGE_BUCKET_COUNT})
+  @ValueSource(ints = {1, ExecutionBuckets.LARGE_BUCKET_COUNT})
   void rowsStayBoundedOverManyRetentionsAndThenExpire(int largeBucketCount) {
-    ids = new ExecutionIds(TABLE, largeBucketCount);
+    ids = new ExecutionIds(TABLE, 1, largeBucketCount);
     LongSupplier randomIds = new Random(1)::nextLong;
     addFillsForRetentions(2, randomIds);
     long earlyBytes = measureRows();
@@ -129,6 +152,7 @@ class ExecutionIdsPropertyTest extends BookFixture {
 
   @Test
   void recognizesRowsOfEarlierReleasesUntilTheyExpire() {
+    storeRow(0L, 0); // This is also the key of these ids' stream.
     storeRow(1L, 0);
     storeRow(2L, (INSTRUMENT << 2) | 1);
     storeRow("2\0S" + OTHER_INSTRUMENT, (OTHER_INSTRUMENT << 2) | 2);
@@ -149,7 +173,7 @@ class ExecutionIdsPropertyTest extends BookFixture {
   }
 
   private void storeRow(Object key, long leg) {
-    book.putRecord(TABLE, key, new Execution(leg, false, false, new byte[0]));
+    book.putRecord(TABLE, key, new Execution(leg, 0, new byte[0]));
   }
 
   private void addFillsForRetentions(int retentionCount, LongSupplier executionIds) {

@@ -98,7 +98,7 @@ class ExecutionLogTest extends BookFixture {
         (entries.size() == entryCount
                 ? context.getRow(table, INSTRUMENT)
                 : context.getRow(table, INSTRUMENT + "/" + first / 4))
-            .set(new ExecutionLog(first / 4, earlierMaxTimeMs, bytes.array(), new byte[0]));
+            .set(new ExecutionLog(first / 4, earlierMaxTimeMs, bytes.array(), 0, new byte[0]));
       }
     });
     assertSum(START_MS - 990);

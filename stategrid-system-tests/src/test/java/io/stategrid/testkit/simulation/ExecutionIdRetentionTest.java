@@ -29,7 +29,7 @@ class ExecutionIdRetentionTest {
   void executionIdsOfOneTradingDayFitTheRowMemory(boolean isRandom) {
     try (CounterCluster grid = createCluster(1)) {
       long startBytes = getStatistic(grid.getPrimary(), "row_memory_bytes");
-      int fillCount = 2000;
+      int fillCount = 8000;
       LongStream ids = isRandom ? new Random(1).longs() : LongStream.iterate(1, id -> id + 1);
 
       ids.limit(fillCount).forEach(id -> assertFills(grid, RiskStatus.APPLIED, id));

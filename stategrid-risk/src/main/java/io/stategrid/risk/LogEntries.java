@@ -1,9 +1,9 @@
 package io.stategrid.risk;
 
-import io.stategrid.BytesField;
 import io.stategrid.Limits;
 import io.stategrid.Row;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The entries of one page of an {@link ExecutionLog}, with a cursor. Reusable, for one thread.
@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated on the heap.
-final class ExecutionEntries {
+final class LogEntries {
   private final ByteBuffer buffer = ByteBuffer.allocate(Limits.MAX_VALUE_LENGTH);
   private int length;
 
@@ -36,13 +36,17 @@ final class ExecutionEntries {
     maxTimeMs = earlierMaxTimeMs;
   }
 
-  <T> void loadEntries(Row<T> row, BytesField<T> field, long earlierMaxTimeMs) {
+  void loadEntries(Row<ExecutionLog> row, long earlierMaxTimeMs) {
     clearEntries(earlierMaxTimeMs);
-    length = row.copyBytes(field, buffer.array(), 0);
+    row.copyBytes(ExecutionLog.PACKED_ENTRIES, buffer.array(), 0);
+    length = row.getInt(ExecutionLog.PACKED_LENGTH);
   }
 
-  <T> void storeEntries(Row<T> row, BytesField<T> field) {
-    row.setBytes(field, buffer.array(), 0, length);
+  void storeEntries(Row<ExecutionLog> row, int minLength) {
+    int paddedLength = Math.max(length, minLength);
+    Arrays.fill(buffer.array(), length, paddedLength, (byte) 0);
+    row.setBytes(ExecutionLog.PACKED_ENTRIES, buffer.array(), 0, paddedLength);
+    row.setInt(ExecutionLog.PACKED_LENGTH, length);
   }
 
   void rewindCursor(long earlierMaxTimeMs) {

@@ -6,5 +6,5 @@
 - **Cause:** One timeout served all members. An owner that exceeded it also left the ring, so replicas moved to and from the host that had least time for that.
 - **Fix:** While a host is slow for its stalls, its members are down after 3 s. It has no primary role then, and failovers follow the leases anyway.
   A link's delay moves replicas only if it has itself lasted 750 ms; before, an older verdict of any kind counted as that time.
-- **Cost:** If such a host really fails, its backups are replaced up to 2.4 s later.
+- **Cost:** If such a host really fails, its backups are replaced up to 2.4 s later. A book whose source runs there also refuses orders that much later.
 - **Test:** `SlowHostsTest.pausesOfStarvedHostChangeNoMembership` and `spikeOfLinkDelayMovesNoReplicaOfStarvedHost`.

@@ -157,8 +157,8 @@ final class OwnerLoad {
     return saturatedNs >= LAST_RELIEF_DELAY_NS;
   }
 
-  boolean hasHadNoIncidentSince(long timeNs) {
-    return incidentTimeNs <= timeNs;
+  boolean hasIncidentAfter(long timeNs) {
+    return incidentTimeNs > timeNs;
   }
 
   /** Returns false if roles of {@code weight} would bring it close to an earlier saturation. */

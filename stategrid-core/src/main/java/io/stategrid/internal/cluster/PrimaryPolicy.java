@@ -99,6 +99,7 @@ final class PrimaryPolicy {
         .thenComparing(detector.getHostHealth()::isStalling)
         .thenComparing(member -> !hasRoom(member, partitionId))
         .thenComparing(member -> isSudden && countRoles(member) == 0)
+        .thenComparing(this::hasRecentIncident)
         .thenComparing(member -> !isHome(partitionId, member))
         .thenComparingLong(member -> getLoad(member.memberId()).getWeight());
   }
@@ -124,7 +125,7 @@ final class PrimaryPolicy {
     }
     // Roles move for balance only towards their homes, and so never in a cycle.
     return isHome(partitionId, candidate)
-            && destination.hasHadNoIncidentSince(detector.getTimeNs() - balanceDelayNs)
+            && !hasRecentIncident(candidate)
             && destination.isWithinCapacity(newWeight, detector.getTimeNs())
             && (source.isSaturated() || !destination.isSaturated())
             && newWeight <= source.getWeight()
@@ -188,6 +189,10 @@ final class PrimaryPolicy {
         || (detector.isQuarantined(memberId) && !detector.isSlow(memberId))
         || health.hasSymptom(memberId)
         || health.isStalling(member);
+  }
+
+  private boolean hasRecentIncident(Member member) {
+    return getLoad(member.memberId()).hasIncidentAfter(detector.getTimeNs() - balanceDelayNs);
   }
 
   private boolean hasRoom(Member member, int partitionId) {

@@ -76,6 +76,9 @@ final class TargetPlanner {
     }
     TargetPlanner planner =
         new TargetPlanner(state, layout.createReplicaGroups(backupCount), previousTargets, weights);
+    if (previousTargets.isEmpty()) {
+      planner.inferHomes();
+    }
     planner.balanceCounts(backupCount);
     boolean keepsReplicas =
         !planner.hasMoved
@@ -86,7 +89,7 @@ final class TargetPlanner {
       List<Long> group = planner.groups.get(groupIndex);
       if (keepsReplicas) {
         List<Long> current = new ArrayList<>(planner.currentSets.get(targets.size()));
-        Collections.swap(current, 0, current.indexOf(group.getFirst()));
+        Collections.rotate(current, -current.indexOf(group.getFirst()));
         group = current;
       }
       targets.add(group);
@@ -103,6 +106,37 @@ final class TargetPlanner {
     return previousTarget.isEmpty() || !nodeIds.contains(previousTarget.getFirst())
         ? primaryIndex
         : groupIndexByOwner.getOrDefault(previousTarget.getFirst(), primaryIndex);
+  }
+
+  /**
+   * A new coordinator knows no homes, and finds them by their replicas. The primaries would
+   * mislead it into moving every partition whose role has moved.
+   */
+  private void inferHomes() {
+    int maxCount = Math.ceilDiv(groupIndexByPartition.length, groups.size());
+    int[] counts = new int[groups.size()];
+    List<Integer> displacedIds = new ArrayList<>();
+    for (int partitionId = 0; partitionId < groupIndexByPartition.length; partitionId++) {
+      if (hasReplicasOfGroup(partitionId, groupIndexByPartition[partitionId])) {
+        counts[groupIndexByPartition[partitionId]]++;
+      } else {
+        displacedIds.add(partitionId);
+      }
+    }
+    for (int partitionId : displacedIds) {
+      for (long nodeId : holders.get(partitionId)) {
+        int groupIndex = groupIndexByOwner.getOrDefault(nodeId, NO_GROUP);
+        if (hasReplicasOfGroup(partitionId, groupIndex) && counts[groupIndex] < maxCount) {
+          groupIndexByPartition[partitionId] = groupIndex;
+          counts[groupIndex]++;
+          break;
+        }
+      }
+    }
+  }
+
+  private boolean hasReplicasOfGroup(int partitionId, int groupIndex) {
+    return groupIndex != NO_GROUP && holders.get(partitionId).containsAll(groups.get(groupIndex));
   }
 
   private void balanceCounts(int backupCount) {

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.catalog.Catalog;
 import io.stategrid.internal.cluster.OwnerLayout.Link;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,20 @@ final class TargetPlannerTest {
           hostCount, Set.copyOf(targets).size(), "a primary's partitions share their backups");
       previous = targets;
     }
+  }
+
+  @Test
+  void newCoordinatorFindsTheHomesWhereverThePrimaryRolesHaveMoved() {
+    OwnerLayout layout = createLayout(PARTITION_COUNT, Set.of());
+    List<List<Long>> targets = planTargets(UNASSIGNED, layout);
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<Long>> movedSets = new ArrayList<>();
+    for (List<Long> target : targets) {
+      movedSets.add(new ArrayList<>(target));
+      Collections.rotate(movedSets.getLast(), random.nextInt(target.size()));
+    }
+
+    assertEquals(targets, planTargets(createAssignedState(movedSets), layout));
   }
 
   @Test
@@ -106,6 +122,6 @@ final class TargetPlannerTest {
   }
 
   private static ClusterState createState(List<Assignment> assignments) {
-    return new ClusterState(1, 1, false, 1, List.of(), assignments, Catalog.EMPTY);
+    return new ClusterState(1, 1, false, 1, TestMembers.createMembers(PARTITION_COUNT, 1), assignments, Catalog.EMPTY);
   }
 }

@@ -92,7 +92,8 @@ class AllocationTest implements ProcessorContext {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The table created the row.
+  // The table created the row, and executionRows compares its keys with CharSequence.compare.
+  @SuppressWarnings({"unchecked", "CollectionIncompatibleType"})
   public <T> Row<T> getRow(Table<T> table, CharSequence key) {
     if (table.getRetention() == null) {
       return (Row<T>) rows.computeIfAbsent(table, Table::newRow);

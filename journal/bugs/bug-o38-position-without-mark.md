@@ -10,9 +10,14 @@ and the book's other instruments kept trading.
 **Fix.** `UnmarkedPositions` counts such positions in the book's controls. While there is one, the book and its allowances grant only closing orders. A tick, an import with a price, or a flat position ends that.
 A named instrument with a trade's price is exempt, because its terms value it. So is a file's price of 0, which often means a worthless position.
 
-**Not changed:** a position whose mark has expired or is 0 counts at its last mark, and stops only its own instrument. To refuse there, a book would need the oldest mark among its positions, and every tick would have
-to maintain that. One bond without a feed would then stop its whole book 12 hours after each import. Not built. `RESERVE`, and the other books of a desk, also continue beside a position without a mark.
+**A failed attempt** for a position whose mark has expired or is 0, which counts at its last mark, and stops only its own instrument. A prototype visited the book's positions in each check, and admitted only closing orders beside such a one.
+It passed the open bug's test, and failed `BookControlsTest.flatOrImportedPositionNeedsNoTick`, in which a plain import has a price of 0, and both properties of `LimitPropertyTest`, which allow no refusal of an order that fits.
 
-**Cost.** One fill in an instrument that the feed does not publish stops the book until someone sends a mark. The refusal names the instrument. A position that an earlier release has priced is not counted: release 0.2 let a trade replace a real mark, and `UpgradeTest` showed such books refusing after their next trade.
+Its speed could be repaired, but not its rule. An expired mark is ordinary: a bond without a feed has one 12 hours after each import, and a share 12 hours after its market closes, while the book's other markets trade.
+Each would stop the whole book until an operator sends a price that nobody has. No row tells those from a dead feed, and no other value bounds an unknown price. Counting only the marks that a tick has set exempts the bond, but not the share.
+
+The other books of a desk also continue beside a position without any mark; otherwise one stray fill would stop the firm. `RESERVE` is refused.
+
+**Cost.** One fill in an instrument that the feed does not publish stops the book until someone sends a mark. The refusal names the instrument. Stored positions are [counted at the upgrade](bug-383-stored-book-lacks-new-flags.md).
 
 **Test.** `BookControlsTest.positionWithoutAnyMarkAdmitsOnlyClosingOrders` and `flatOrImportedPositionNeedsNoTick`; `AllowanceCheckTest.positionWithoutAnyMarkStopsAllowance`.

@@ -40,3 +40,32 @@ The figures include the fixes of bugs 203, 209, O36 and O38, which were not time
 | `MARK`, with an allowance | 361, 341, 371 | 511, 491, 521 |
 | `RESERVE_ORDER` | 4,427, 4,457, 4,347 | 5,318, 5,138, 5,238 |
 | `tryReserve`, with up to 60,000 open orders | 951, 971, 961 | 1,622, 1,672, 1,663 |
+
+### Where `tryReserve` lost its time
+
+One thread made bursts of 200 orders in 1,000 instruments of one book, with 60,000 open orders and ids of 13 characters, beside three members in one JVM on three cores. Each call was timed; these are medians in ns.
+Runs of one build differ by up to 170 ns.
+
+| Build | Median |
+| --- | --- |
+| Release 0.4 | 1,052; 1,092; 1,031 |
+| Before the check of a lagging source | 1,703; 1,723; 1,703; 1,832; 1,692; 1,753 |
+| With it | 1,793; 1,753; 1,832; 1,723; 1,753; 1,733; 1,583 |
+| Without the read of the open order | 1,322 |
+| With that read, but of a constant key | 1,332 |
+| Without the recent ids | 1,603 |
+| Without the checks of the quantity and the loss epoch | 1,772 |
+| Without all three | 1,072 |
+| With 1,000 open orders; release 0.4 | 1,493; 991 |
+
+So the whole loss is the detection of duplicate ids ([O36](../bugs/bug-o36-duplicate-id-through-allowance.md)): about 460 ns for the lookup of a new key in the open orders, half of which grows with their table, and 190 ns for the recent ids.
+Four attempts gained nothing beyond the noise, and were discarded:
+
+| Attempt | Median |
+| --- | --- |
+| An ASCII path before the key's UTF-8 encoder | 1,783 |
+| Both generations of recent ids in one cache line | 1,732 |
+| The same, at a quarter of the load | 1,842 |
+| The headroom reads each field once | 1,692; 1,693; 1,692 |
+
+Only dropping the lookup would win the time back, and an allowance would then accept the id of another process's open order again.

@@ -48,6 +48,7 @@ A flag in the book's copied controls stops the allowances at once. It is not par
 
 On real processes, a venue sent 60,000 fills and then another trader's order that took the book past its limit. Another process was granted 77 orders in the 9 s until that was booked.
 With the notice it was granted none, and traded again 0.03 s after the order's cancellation was booked, without a statement (one run each).
+At 700 fills/s, the script of [bug 269](../bugs/bug-269-lease-after-sequence-reset.md) saw no refusal on free cores. Beside a build on the same three cores, it saw two, within 0.4 s of a statement.
 
 **What remains.** A fill that the venue has not delivered is unknown to everybody, so some window always exists; these 300 ms are a choice between it and false refusals.
 A gateway whose updates do not arrive while its member counts as up can tell nobody. Closing that needs the second lease of the first table.

@@ -14,6 +14,17 @@ The options were compared by reasoning; only the last was built.
 | **A hook that `Grid.join` runs** | The caller's own member has done it before its first call. The scan reads the local copy, and blocks no primary. |
 
 The core gained `GridConfig.Builder.addJoinHook`, which knows no trading term. `stategrid member` runs the hooks too. One cluster value ends the work, so a later join reads only that value.
+Until then, a member that joins needs the heap for one partition's positions, as any scan does.
 
 A member that does not copy the positions publishes the guard, and leaves the rest to one that does. A program that registers the processors one by one, without `registerWith`, relies on the other members.
 A restored cluster has no cluster values, so it repeats the upgrade, which a backup of 0.4 needs.
+
+## Evidence
+
+Three members and a client of release 0.4 stored their books, and restarted with each build.
+
+| First call after the upgrade | Before | Now |
+| --- | --- | --- |
+| An order in a new book of a halted firm | `APPLIED` | `HALTED` |
+| An order beside a position without a mark | `APPLIED` | `NO_VALID_MARK`, until its tick |
+| `RESERVE` of 101 beside a traded or a loaded exposure of 900, under a limit of 1,000 | `APPLIED` | `LIMIT_EXCEEDED` |

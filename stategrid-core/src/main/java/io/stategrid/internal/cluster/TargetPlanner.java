@@ -109,8 +109,8 @@ final class TargetPlanner {
   }
 
   /**
-   * A new coordinator knows no homes, and finds them by their replicas. The primaries would
-   * mislead it into moving every partition whose role has moved.
+   * A new coordinator knows no homes, and finds them by their replicas. The primaries would mislead
+   * it into moving every partition whose role has moved.
    */
   private void inferHomes() {
     int maxCount = Math.ceilDiv(groupIndexByPartition.length, groups.size());

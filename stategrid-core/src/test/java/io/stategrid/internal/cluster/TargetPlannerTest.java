@@ -122,6 +122,7 @@ final class TargetPlannerTest {
   }
 
   private static ClusterState createState(List<Assignment> assignments) {
-    return new ClusterState(1, 1, false, 1, TestMembers.createMembers(PARTITION_COUNT, 1), assignments, Catalog.EMPTY);
+    return new ClusterState(
+        1, 1, false, 1, TestMembers.createMembers(PARTITION_COUNT, 1), assignments, Catalog.EMPTY);
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Hashing;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -28,9 +29,25 @@ final class SocketAddressCodec {
   private static final int IPV4_LENGTH = 16;
   private static final int MAX_CACHE_SIZE = 8192;
 
+  /** A buffer's own hash code is equal in its low bits for the addresses of one subnet. */
+  private static final class AddressKey extends UnsafeBuffer {
+    AddressKey(byte[] encoding) {
+      super(encoding);
+    }
+
+    @Override
+    public int hashCode() {
+      int hashCode = 0;
+      for (int offset = 0; offset < capacity(); offset += Integer.BYTES) {
+        hashCode = Hashing.hash(hashCode + getInt(offset));
+      }
+      return hashCode;
+    }
+  }
+
   private final Map<InetSocketAddress, byte[]> encodings = new HashMap<>();
   private final Map<DirectBuffer, InetSocketAddress> addresses = new HashMap<>();
-  private final UnsafeBuffer lookupKey = new UnsafeBuffer(new byte[0]);
+  private final UnsafeBuffer lookupKey = new AddressKey(new byte[0]);
 
   static short getFamily(InetSocketAddress address) {
     return address.getAddress() instanceof Inet6Address ? AF_INET6 : AF_INET;
@@ -54,7 +71,7 @@ final class SocketAddressCodec {
     if (address == null) {
       byte[] encoding = new byte[length];
       lookupKey.getBytes(0, encoding);
-      UnsafeBuffer key = new UnsafeBuffer(encoding);
+      UnsafeBuffer key = new AddressKey(encoding);
       address = createAddress(key);
       putBounded(addresses, key, address);
     }

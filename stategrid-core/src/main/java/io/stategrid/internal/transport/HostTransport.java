@@ -260,7 +260,7 @@ public final class HostTransport implements Transport {
       takeOverRelay();
     }
     bypass.updateState(pollTimeNs);
-    relayChannel.resendIfRelayChanged();
+    relayChannel.resendIfRelayChanged(pollTimeNs);
     dispatcher.setHandler(handler);
     isPolling = true;
     try {
@@ -373,7 +373,7 @@ public final class HostTransport implements Transport {
 
   @Override
   public LinkQuality getLinkQuality() {
-    return linkSurvey.getQuality(election.isRelay(), pollTimeNs);
+    return linkSurvey.getQuality(pollTimeNs);
   }
 
   @Override

@@ -22,7 +22,6 @@ final class LinkHealth {
   private static final long LOSS_MEMORY_NS = 5_000_000_000L;
 
   final LinkLateness lateness = new LinkLateness();
-  final StallMeter stallMeter = new StallMeter();
   final LinkReports reports = new LinkReports();
 
   private final AdaptiveTimeout neighbourTimeout =
@@ -70,21 +69,14 @@ final class LinkHealth {
 
   /** Starts a new timeout, when heartbeats were not to be expected before {@code nowNs}. */
   void restartTimeout(long nowNs) {
-    stallMeter.reset();
     lateness.restart(nowNs);
     lastHeardNs = nowNs;
   }
 
-  /**
-   * Records a heartbeat, and returns whether it changes anything that routes depend on.
-   *
-   * @param remoteNowNs the send time of a heartbeat that would arrive now with the usual delay
-   */
-  boolean observeHeartbeat(DirectBuffer packet, long nowNs, long remoteNowNs, boolean isNeighbour) {
+  /** Records a heartbeat, and returns whether it changes anything that routes depend on. */
+  boolean observeHeartbeat(DirectBuffer packet, long nowNs, boolean isNeighbour) {
     if (isNeighbour) {
       neighbourTimeout.observeGap(nowNs - lastHeardNs);
-      stallMeter.observeHeartbeat(
-          packet.getLong(PacketFormat.SEND_TIME_OFFSET), remoteNowNs, nowNs - lastHeardNs);
     }
     lastHeardNs = nowNs;
     boolean wasReachable = isReachable();

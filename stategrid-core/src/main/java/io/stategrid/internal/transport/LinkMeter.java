@@ -132,10 +132,6 @@ final class LinkMeter {
     return activeUntilNs;
   }
 
-  int getInboundDelayMs() {
-    return inboundDelayMs;
-  }
-
   int getInboundLossPercent() {
     return Math.max(shortPackets.getLossPercent(), longPackets.getLossPercent());
   }

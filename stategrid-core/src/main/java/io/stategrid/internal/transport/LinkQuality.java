@@ -6,13 +6,10 @@ import java.util.List;
  * The condition of one member's links. Each figure is the lower median over the other hosts, so
  * that only a cause on the local host, or one that all hosts share, raises it.
  *
- * @param stallPercent the share of the time in which heartbeats were overdue; 0 unless the member
- *     is the relay
  * @param faultyHostIds the host instances whose links carry no long packet in some direction
  */
-public record LinkQuality(
-    int lossPercent, int delayMs, int stallPercent, List<Long> faultyHostIds) {
-  public static final LinkQuality PERFECT = new LinkQuality(0, 0, 0, List.of());
+public record LinkQuality(int lossPercent, int delayMs, List<Long> faultyHostIds) {
+  public static final LinkQuality PERFECT = new LinkQuality(0, 0, List.of());
 
   /** From this loss on, most updates wait for a retransmission. */
   public static final int HIGH_LOSS_PERCENT = 10;

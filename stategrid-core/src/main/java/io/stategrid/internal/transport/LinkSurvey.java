@@ -15,7 +15,6 @@ final class LinkSurvey {
   private final List<Long> faultyHostIds = new ArrayList<>();
   private int[] lossPercents = {};
   private int[] delaysMs = {};
-  private int[] stallPercents = {};
   private LinkQuality quality = LinkQuality.PERFECT;
   private long nextSurveyNs = Long.MIN_VALUE;
 
@@ -23,20 +22,19 @@ final class LinkSurvey {
     this.peers = peers;
   }
 
-  LinkQuality getQuality(boolean isRelay, long nowNs) {
+  LinkQuality getQuality(long nowNs) {
     if (nowNs >= nextSurveyNs) {
       nextSurveyNs = nowNs + INTERVAL_NS;
-      surveyLinks(isRelay, nowNs);
+      surveyLinks(nowNs);
     }
     return quality;
   }
 
-  private void surveyLinks(boolean isRelay, long nowNs) {
+  private void surveyLinks(long nowNs) {
     List<RemoteHost> hosts = peers.getHosts();
     if (lossPercents.length < hosts.size()) {
       lossPercents = new int[hosts.size()];
       delaysMs = new int[hosts.size()];
-      stallPercents = new int[hosts.size()];
     }
     faultyHostIds.clear();
     int hostCount = 0;
@@ -48,12 +46,10 @@ final class LinkSurvey {
     }
     int lossPercent = computeMedian(lossPercents, hostCount);
     int delayMs = computeMedian(delaysMs, hostCount);
-    int stallPercent = isRelay ? computeMedian(stallPercents, hostCount) : 0;
     if (lossPercent != quality.lossPercent()
         || delayMs != quality.delayMs()
-        || stallPercent != quality.stallPercent()
         || !faultyHostIds.equals(quality.faultyHostIds())) {
-      quality = new LinkQuality(lossPercent, delayMs, stallPercent, List.copyOf(faultyHostIds));
+      quality = new LinkQuality(lossPercent, delayMs, List.copyOf(faultyHostIds));
     }
   }
 
@@ -71,8 +67,6 @@ final class LinkSurvey {
     }
     lossPercents[sampleIndex] = lossPercent;
     delaysMs[sampleIndex] = delayMs;
-    stallPercents[sampleIndex] =
-        host.isNeighbour ? (int) (100 * host.health.stallMeter.getOverdueShare()) : 0;
     if (isFaulty) {
       faultyHostIds.add(host.hostInstanceId);
     }

@@ -17,9 +17,6 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
   private static final int DETOUR_LOSS_PERCENT = 15;
   private static final long MAX_SOCKET_WAIT_NS = 10_000_000;
 
-  /** A heartbeat of a longer tick is overdue later, by the difference. */
-  private static final long SHORT_TICK_NS = 5_000_000;
-
   private final TransportContext context;
   private final PacketValidator validator;
   private final PeerTable peers;
@@ -110,7 +107,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     if (link != null
         && host != null
         && host.hostInstanceId == packet.getLong(PacketFormat.SOURCE_HOST_OFFSET)) {
-      observeHead(host, link.meter, packet, flags, nowNs);
+      observeHead(host, packet, flags, nowNs);
       link.receivedSendTimeNs =
           Math.max(link.receivedSendTimeNs, packet.getLong(PacketFormat.SEND_TIME_OFFSET));
       if ((flags & PacketFormat.REPLY) != 0) {
@@ -150,8 +147,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
     }
   }
 
-  private void observeHead(
-      RemoteHost host, LinkMeter meter, DirectBuffer packet, int flags, long nowNs) {
+  private void observeHead(RemoteHost host, DirectBuffer packet, int flags, long nowNs) {
     election.observeAcknowledgement(packet.getLong(PacketFormat.ACKNOWLEDGEMENT_OFFSET), nowNs);
     long sendTimeNs = packet.getLong(PacketFormat.SEND_TIME_OFFSET);
     host.observeRelay(packet.getLong(PacketFormat.RELAY_OFFSET), sendTimeNs);
@@ -168,13 +164,7 @@ final class PacketReceiver implements DatagramEndpoint.DatagramHandler {
       hostStates.requestPublication();
     }
     if ((flags & PacketFormat.FROM_RELAY) != 0
-        && host.health.observeHeartbeat(
-            packet,
-            nowNs,
-            bounds.getLowNs(nowNs)
-                - meter.getInboundDelayMs() * 1_000_000L
-                - Math.max(0, router.getTickIntervalNs() - SHORT_TICK_NS),
-            host.isNeighbour)) {
+        && host.health.observeHeartbeat(packet, nowNs, host.isNeighbour)) {
       router.invalidateRoutes();
     }
   }

@@ -10,6 +10,7 @@ import org.agrona.DirectBuffer;
  */
 final class RelayChannel {
   private final SendHistory history = new SendHistory();
+  private final ResendBudget budget = new ResendBudget();
   private final FrameBuffer.FrameHandler resendHandler = this::resendMessage;
   private final TransportContext context;
   private final PeerTable peers;
@@ -18,6 +19,7 @@ final class RelayChannel {
   private final Outbox outbox;
   private long relayMemberId;
   private long sentUntilNs;
+  private boolean isWithinBudget;
 
   RelayChannel(
       TransportContext context,
@@ -47,9 +49,10 @@ final class RelayChannel {
   }
 
   /** Follows each election. */
-  void resendIfRelayChanged() {
+  void resendIfRelayChanged(long nowNs) {
     if (election.getRelayMemberId() != relayMemberId) {
       relayMemberId = election.getRelayMemberId();
+      isWithinBudget = budget.tryCharge(nowNs);
       history.readFramesAfter(sentUntilNs, resendHandler);
     } else {
       sentUntilNs = election.estimateSentUntilNs();
@@ -60,10 +63,13 @@ final class RelayChannel {
     history.endTick(nowNs);
   }
 
+  /** A gap in a broadcast costs a repair for every host, so those are always resent. */
   private void resendMessage(
       int type, long source, long memberId, DirectBuffer buffer, int offset, int length) {
-    context.counters().increment(Counter.MESSAGES_RESENT);
-    passToRelay(type, memberId, buffer, offset, length);
+    if (isWithinBudget || type == SiblingRings.OUTBOUND_BROADCAST) {
+      context.counters().increment(Counter.MESSAGES_RESENT);
+      passToRelay(type, memberId, buffer, offset, length);
+    }
   }
 
   private void passToRelay(int type, long memberId, DirectBuffer buffer, int offset, int length) {

@@ -6,18 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the host's relay from the heartbeats in the rings: the live process with the highest
- * status, and among those the lowest member id.
+ * status, and among those the present relay or else the lowest member id.
  *
  * <p>Every process decides for itself. Each record names the relay that its writer has chosen, so
  * two relays at once neither lose nor duplicate messages. The heartbeat of a process expires while
  * it sleeps for lack of a role, so its siblings choose a process that is awake.
  */
 final class RelayElection {
-  private static final int PREFERRED = 1;
-  private static final int UNSATURATED = 2;
-  private static final int UNPAUSED = 4;
-  private static final int CONNECTED = 8;
-  private static final int HAS_PEERS = 16;
+  private static final int INCUMBENT = 1;
+  private static final int PREFERRED = 2;
+  private static final int UNSATURATED = 4;
+  private static final int UNPAUSED = 8;
+  private static final int CONNECTED = 16;
+  private static final int HAS_PEERS = 32;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
 
   private static final int MIN_TIMEOUT_TICK_COUNT = 2;
@@ -35,7 +36,10 @@ final class RelayElection {
   private static final long MAX_JUMP_NS = 20_000_000;
 
   /** A relay that gets no acknowledgement for this long yields: its socket may be cut off. */
-  private static final long DISCONNECT_TIMEOUT_NS = 50_000_000;
+  private static final long MIN_DISCONNECT_TIMEOUT_NS = 50_000_000;
+
+  /** Recurring gaps raise that timeout: a starved network stack delays every sibling alike. */
+  private static final long MAX_DISCONNECT_TIMEOUT_NS = 1_000_000_000;
 
   /** After a longer gap between two heartbeats, a process yields until it has no backlog. */
   private static final long MIN_PAUSE_NS = 100_000_000;
@@ -46,6 +50,9 @@ final class RelayElection {
   private final SiblingRings rings;
   private final AdaptiveTimeout timeout =
       new AdaptiveTimeout(MIN_TIMEOUT_NS, MAX_JUMP_NS, MAX_TIMEOUT_NS);
+  private final AdaptiveTimeout disconnectTimeout =
+      new AdaptiveTimeout(
+          MIN_DISCONNECT_TIMEOUT_NS, MAX_DISCONNECT_TIMEOUT_NS, MAX_DISCONNECT_TIMEOUT_NS);
   private int status = CONNECTED | UNPAUSED | UNSATURATED;
   private long recoveryEndNs = Long.MIN_VALUE;
   private long relayMemberId;
@@ -64,6 +71,7 @@ final class RelayElection {
   private long relayRunNs;
 
   private long lastElectionNs;
+  private long publishedDeadlineNs;
   private boolean isBlocked;
   private boolean isRequired;
   private boolean isRelayLoaded;
@@ -146,6 +154,7 @@ final class RelayElection {
   void observeAcknowledgement(long sendTimeNs, long nowNs) {
     if (sendTimeNs > acknowledgedSendTimeNs) {
       acknowledgedSendTimeNs = sendTimeNs;
+      disconnectTimeout.observeGap(Math.max(0, nowNs - lastConnectedNs));
       markConnected(nowNs);
     }
   }
@@ -165,7 +174,8 @@ final class RelayElection {
 
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
-    if (isRelay() && pollTimeNs - lastConnectedNs > DISCONNECT_TIMEOUT_NS + computeTimeoutNs()) {
+    if (isRelay()
+        && pollTimeNs - lastConnectedNs > disconnectTimeout.getTimeoutNs() + computeTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
   }
@@ -181,6 +191,8 @@ final class RelayElection {
       recoveryEndNs = Math.max(recoveryEndNs, nowNs);
     }
     setStatus(UNPAUSED, nowNs > recoveryEndNs);
+    // A process that was the relay when it stalled may have been replaced since.
+    setStatus(INCUMBENT, isRelay() && hasSiblings() && nowNs < publishedDeadlineNs);
     timeout.observeGap(nowNs - lastHeartbeatNs);
     long stallNs = Math.max(0, nowNs - lastHeartbeatNs - Math.max(MIN_TIMEOUT_NS, tickIntervalNs));
     lastConnectedNs = Math.min(nowNs, lastConnectedNs + stallNs);
@@ -189,7 +201,8 @@ final class RelayElection {
     lastElectionNs = nowNs;
     int bestStatus = isRequired ? status | UNPAUSED | UNSATURATED : status;
     long timeoutNs = Math.max(computeTimeoutNs(), isRequired ? computeWriterTimeoutNs() : 0);
-    rings.writeHeartbeat(nowNs + timeoutNs, bestStatus);
+    publishedDeadlineNs = nowNs + timeoutNs;
+    rings.writeHeartbeat(publishedDeadlineNs, bestStatus);
     boolean wasRelay = isRelay();
     Sibling relay;
     do {
@@ -198,7 +211,7 @@ final class RelayElection {
     relayMemberId = relay == null ? memberId : relay.memberId;
     isRelayLoaded = relay != null && relay.isLoaded();
     hasRelayOnlyDirectRoutes = relay != null && relay.hasOnlyDirectRoutes();
-    if (!wasRelay) {
+    if (!wasRelay && (status & CONNECTED) != 0) {
       lastConnectedNs = nowNs;
     }
     return isRelay() && !wasRelay;

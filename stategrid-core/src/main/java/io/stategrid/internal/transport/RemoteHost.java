@@ -9,6 +9,7 @@ final class RemoteHost {
   final long hostInstanceId;
   final ClockBounds clockBounds;
   final LinkHealth health = new LinkHealth();
+  final ResendBudget resendBudget = new ResendBudget();
 
   /** Never empty; members that are up come first. */
   final List<Link> members = new ArrayList<>();
@@ -74,7 +75,7 @@ final class RemoteHost {
     if (memberId != 0 && claimNs > relayClaimNs) {
       relayClaimNs = claimNs;
       if (memberId != relayMemberId) {
-        if (relayMemberId != 0) {
+        if (relayMemberId != 0 && resendBudget.tryCharge(claimNs)) {
           formerRelayAcknowledgedNs =
               Math.min(formerRelayAcknowledgedNs, health.lateness.getAcknowledgedNs());
         }

@@ -68,7 +68,7 @@ public interface Transport extends AutoCloseable {
   /** Returns whether this process currently forwards its host's traffic. */
   boolean isRelay();
 
-  /** Returns the loss, the delay and the stalls of this member's links. */
+  /** Returns the loss and the delay of this member's links. */
   LinkQuality getLinkQuality();
 
   /** Returns the bounds on a member's clock, or null if it is neither a peer nor local. */

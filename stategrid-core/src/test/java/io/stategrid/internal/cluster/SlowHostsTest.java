@@ -67,7 +67,7 @@ final class SlowHostsTest {
     cluster.runFor(5_000);
     List<ReplicaSet> sets = cluster.getNewestSets();
 
-    second.transport.linkQuality = new LinkQuality(0, 120, 0, List.of());
+    second.transport.linkQuality = new LinkQuality(0, 120, List.of());
     cluster.runFor(500);
     assertEquals(sets, cluster.getNewestSets());
 

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.FanOut;
-import io.stategrid.internal.cluster.Symptom;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -73,12 +72,6 @@ class ReroutingTest {
       slowProcess.isPaused = false;
       network.runTicks(20);
     }
-    assertEquals(
-        List.of(slowProcess),
-        network.processes.stream()
-            .filter(
-                process -> Symptom.STALLS.isHigh(process.transport.getLinkQuality().stallPercent()))
-            .toList());
 
     // The link timeouts have adapted to the stalls, so none expires during this check.
     slowProcess.isPaused = true;
@@ -86,8 +79,9 @@ class ReroutingTest {
 
     slowProcess.isPaused = false;
     network.runTicks(8000);
-    assertEquals(0, slowProcess.transport.getLinkQuality().stallPercent());
+    long forwardedCount = slowProcess.getCounter("messages_forwarded");
     assertAllConnected(network, network.processes);
+    assertTrue(slowProcess.getCounter("messages_forwarded") > forwardedCount);
     for (TestProcess target : network.processes) {
       assertEquals(2 * network.processes.size(), target.messages.size(), "no duplicates remain");
     }
@@ -178,6 +172,56 @@ class ReroutingTest {
     pauseProcess(network, sibling, tickCount);
     network.runTicks(250);
     assertTrue(sibling.transport.isRelay(), "the relay alone has stayed paused");
+  }
+
+  @Test
+  void substituteStaysRelayWhileSiblingsSleepAndWake() {
+    TestNetwork network = TestNetwork.createCluster(2, 4, FanOut.DIRECT);
+    network.processes.getFirst().isPaused = true;
+    List<TestProcess> siblings = network.processes.subList(1, 4);
+    network.runTicks(20);
+    TestProcess sleeper =
+        siblings.stream().filter(process -> process.transport.isRelay()).findFirst().orElseThrow();
+    long takeoverCount = sleeper.getCounter("relay_takeovers");
+    for (int count = 0; count < 10; count++) {
+      pauseProcess(network, sleeper, 40);
+      sleeper.transport.addIdleTime(40 * TestNetwork.TICK_NS);
+      network.runTicks(3);
+    }
+    assertEquals(takeoverCount, sleeper.getCounter("relay_takeovers"));
+    assertEquals(2, countRelays(network));
+  }
+
+  @Test
+  void recurringOutagesOfWholeHostEndTakeovers() {
+    TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
+    TestHost host = network.processes.getFirst().host;
+    for (int count = 0; count < 10; count++) {
+      network.isCut = (source, target) -> source.host.equals(host) != target.host.equals(host);
+      network.runTicks(100);
+      network.isCut = (_, _) -> false;
+      network.runTicks(300);
+    }
+    assertEquals(1, network.processes.get(1).getCounter("relay_takeovers"));
+  }
+
+  @Test
+  void recurringRelayChangesCauseNoResendingOfMessages() {
+    TestNetwork network = TestNetwork.createCluster(2, 3, FanOut.DIRECT);
+    TestProcess local = network.processes.get(2);
+    TestProcess remote = network.processes.getLast();
+    for (int count = 0; count < 10; count++) {
+      network.processes.getFirst().transport.setRelayAvoided(count % 2 == 0);
+      for (int tick = 0; tick < 50; tick++) {
+        local.sendValue(remote, count);
+        remote.sendValue(local, count);
+        network.runTicks(1);
+      }
+    }
+    for (int count = 2; count < 9; count++) {
+      assertEquals(50, local.countMessages(remote, count));
+      assertEquals(50, remote.countMessages(local, count));
+    }
   }
 
   @Test

@@ -148,6 +148,7 @@ final class FaultGenerator implements ProcessListener {
         pauses::pauseInDutyCycle,
         pauses::pauseInRead,
         pauses::slowDownAgent,
+        pauses::starveHost,
         copies::pauseWriter,
         copies::pauseWriterInRowWrite,
         copies::killWriterInRowWrite,

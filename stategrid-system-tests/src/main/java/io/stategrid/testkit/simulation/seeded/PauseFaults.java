@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation.seeded;
 import static io.stategrid.testkit.simulation.seeded.RandomSource.MILLISECOND_NS;
 
 import io.stategrid.testkit.simulation.Scheduler;
+import io.stategrid.testkit.simulation.SimulatedHost;
 import io.stategrid.testkit.simulation.SimulatedProcess;
 import io.stategrid.testkit.simulation.SimulatedThread;
 import java.util.List;
@@ -56,6 +57,30 @@ final class PauseFaults {
             .formatted(target, Scheduler.formatTime(delayNs), Scheduler.formatTime(durationNs)));
     target.setCycleDelayNs(delayNs);
     context.scheduleRepair(durationNs, () -> target.setCycleDelayNs(0));
+  }
+
+  /** Pauses the processes of a host again and again, together or one at a time. */
+  void starveHost(SimulatedProcess target) {
+    long durationNs = random.drawLogUniform(300 * MILLISECOND_NS, 3_000 * MILLISECOND_NS);
+    context.recordFault(
+        "starved_host", target.getHost() + " for " + Scheduler.formatTime(durationNs));
+    context.scheduleRepair(durationNs, this::resumeIfStopped);
+    repeatPauses(target.getHost(), context.scheduler.getNowNs() + durationNs);
+  }
+
+  private void repeatPauses(SimulatedHost host, long endNs) {
+    long pauseNs = random.drawLogUniform(10 * MILLISECOND_NS, 300 * MILLISECOND_NS);
+    if (context.isStopped() || context.scheduler.getNowNs() + pauseNs > endNs) {
+      return;
+    }
+    boolean isWholeHost = random.drawBoolean(0.5);
+    for (SimulatedProcess process : host.getProcesses()) {
+      if (isWholeHost || random.drawBoolean(0.5)) {
+        process.pause(pauseNs);
+      }
+    }
+    long runNs = random.drawLogUniform(5 * MILLISECOND_NS, 200 * MILLISECOND_NS);
+    context.scheduler.schedule(pauseNs + runNs, () -> repeatPauses(host, endNs));
   }
 
   private void pauseInStep(

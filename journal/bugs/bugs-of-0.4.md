@@ -185,6 +185,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O49 | [A setter on a row of `forEachRow` wrote nothing](bug-o49-setter-of-listed-row.md) |
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
+|  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |

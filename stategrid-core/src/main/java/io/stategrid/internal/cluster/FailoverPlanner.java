@@ -324,6 +324,11 @@ final class FailoverPlanner {
     List<Long> accusedIds = new ArrayList<>();
     replicas.add(state.getMemberByNodeId(newest.primary().nodeId()));
     List<Member> restarted = new ArrayList<>();
+    long timeoutNs = delayNs + PROBE_TIMEOUT_NS;
+    // A starved backup would leave and return all the time, and each epoch interrupts the reads.
+    boolean canCommit =
+        newest.backups().stream().filter(id -> reports.isCaughtUp(partitionId, newest, id)).count()
+            >= newest.requiredAcks();
     for (ReplicaId backup : newest.backups()) {
       Member member = state.findMemberByNodeId(backup.nodeId());
       if (member == null || !member.isRunning() || detector.isImpaired(member.memberId())) {
@@ -331,7 +336,8 @@ final class FailoverPlanner {
       } else if (member.memberId() != backup.memberId()) {
         restarted.add(member);
       } else if (hasPersisted(
-          reports.findUnreachable(partitionId, newest, backup), delayNs + PROBE_TIMEOUT_NS)) {
+          reports.findUnreachable(partitionId, newest, backup),
+          canCommit ? detector.extendIfStarved(backup.memberId(), timeoutNs) : timeoutNs)) {
         failed.add(backup);
         accusedIds.add(backup.memberId());
       } else {

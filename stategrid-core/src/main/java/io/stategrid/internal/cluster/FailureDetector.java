@@ -458,7 +458,8 @@ final class FailureDetector {
     return Math.max(MIN_DOWN_TIMEOUT_NS, 7 * intervalNs / 2) + getAccusationDelayNs();
   }
 
-  private long extendIfStarved(long memberId, long timeoutNs) {
+  /** Returns for how long the member may be silent, if others may for {@code timeoutNs}. */
+  long extendIfStarved(long memberId, long timeoutNs) {
     return hostHealth.isStarved(memberId) ? Math.max(timeoutNs, STARVED_TIMEOUT_NS) : timeoutNs;
   }
 

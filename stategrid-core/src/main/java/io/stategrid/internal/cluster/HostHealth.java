@@ -188,7 +188,7 @@ final class HostHealth {
     return outliers;
   }
 
-  /** Returns the hosts that stall more than usual. That is harmful once it has lasted. */
+  /** Returns the hosts that stall more than usual, if that has lasted or they are slow already. */
   private Map<String, Sample> findStallOutliers(
       Map<String, Sample> samples, ClusterState state, FailureDetector detector) {
     Map<String, Long> percentsByHost = getValues(samples);
@@ -200,9 +200,8 @@ final class HostHealth {
         nowNs);
     Map<String, Sample> outliers = new TreeMap<>();
     percentsByHost.forEach((hostName, percent) -> {
-      if (stallScores.isStalling(hostName)) {
-        long harmfulSinceNs = stallScores.isStarved(hostName) ? nowNs : Long.MAX_VALUE;
-        outliers.put(hostName, new Sample(percent, harmfulSinceNs));
+      if (stallScores.isStalling(hostName) && (stallScores.isStarved(hostName) || isSlow(hostName))) {
+        outliers.put(hostName, new Sample(percent, nowNs));
       }
     });
     return outliers;

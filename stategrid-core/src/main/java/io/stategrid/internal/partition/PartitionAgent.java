@@ -67,6 +67,7 @@ public final class PartitionAgent {
   private final ReleaseDelayPolicy releaseDelayPolicy;
   private @Nullable ClusterState state;
   private Partition[] assignedPartitions = {};
+  private boolean isLoading;
   private long nextHeartbeatNs;
 
   /** Recovers the replicas that {@code directory} holds. */
@@ -165,7 +166,8 @@ public final class PartitionAgent {
     assignedPartitions =
         Arrays.stream(partitions).filter(Partition::isAssigned).toArray(Partition[]::new);
     cycle.setAssignedPartitions(assignedPartitions);
-    if (!wasOwner && Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner)) {
+    isLoading = Arrays.stream(assignedPartitions).anyMatch(Partition::isLearner);
+    if (!wasOwner && isLoading) {
       // Loading the snapshots with cold code will saturate this agent.
       relayBackoff.recordSaturation(context.getNowNs());
     }
@@ -306,11 +308,9 @@ public final class PartitionAgent {
       diskHealth.observePartition(partition, context.getRunTimeNs());
     }
     diskHealth.collectReports(services.storage().isImpaired(), context.getRunTimeNs(), sink);
-    boolean isLoading = false;
     long commitStallNs = 0;
     for (Partition partition : assignedPartitions) {
       partition.collectReports(sink);
-      isLoading |= partition.isLearner();
       handoverProgress.announceProgress(partition, Objects.requireNonNull(state));
       Primary primary = partition.getOpenPrimary();
       commitStallNs = Math.max(commitStallNs, primary == null ? 0 : primary.measureStallNs());

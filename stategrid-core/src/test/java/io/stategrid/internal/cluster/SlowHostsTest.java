@@ -50,11 +50,12 @@ final class SlowHostsTest {
   void pausesOfStarvedHostChangeNoMembership() {
     setSlow(second, true);
     cluster.runFor(5_000);
-    List<Member> members = cluster.getState().members();
+    ClusterState state = cluster.getState();
 
     second.pauseEndMs = cluster.nowMs + 1_000;
     cluster.runFor(990);
-    assertEquals(members, cluster.getState().members());
+    assertEquals(state.members(), cluster.getState().members());
+    assertEquals(state.assignments(), cluster.getState().assignments());
 
     second.kill();
     cluster.waitUntil(() -> !cluster.getState().findMember(second.memberId).isRunning(), 2_100);

@@ -196,33 +196,36 @@ final class HostHealth {
     stallScores.updateScores(
         percentsByHost,
         samples.isEmpty() ? 0 : computeMedian(samples.values()),
-        highNames.isEmpty() || !areMostHostsBusy(state, detector, highNames),
+        highNames.isEmpty() || !areMostHostsSaturated(state, detector, highNames),
         nowNs);
     Map<String, Sample> outliers = new TreeMap<>();
     percentsByHost.forEach((hostName, percent) -> {
-      if (stallScores.isStalling(hostName) && (stallScores.isStarved(hostName) || isSlow(hostName))) {
+      if (stallScores.isStalling(hostName)
+          && (stallScores.isStarved(hostName) || isSlow(hostName))) {
         outliers.put(hostName, new Sample(percent, nowNs));
       }
     });
     return outliers;
   }
 
-  /** Judges the hosts of the backups, other than {@code outlierNames}, by their load levels. */
-  private static boolean areMostHostsBusy(
+  /** Returns whether most hosts with primaries, other than {@code outlierNames}, are saturated. */
+  private static boolean areMostHostsSaturated(
       ClusterState state, FailureDetector detector, Collection<String> outlierNames) {
-    Map<String, Boolean> isBusyByHostName = new HashMap<>();
-    for (Member primary : state.members()) {
-      for (TimedReport timed : detector.getReports(primary.memberId())) {
-        Report report = timed.report();
-        Member backup =
-            report.kind() == ReportKind.LEARNER_READY ? state.findMember(report.subject()) : null;
-        if (backup != null && primary.isRunning() && !outlierNames.contains(backup.hostName())) {
-          isBusyByHostName.merge(
-              backup.hostName(), report.value() != LoadLevel.LIGHT, Boolean::logicalOr);
+    Map<String, Boolean> isSaturatedByHostName = new HashMap<>();
+    for (Member member : state.members()) {
+      if (!member.isRunning() || outlierNames.contains(member.hostName())) {
+        continue;
+      }
+      for (TimedReport timed : detector.getReports(member.memberId())) {
+        ReportKind kind = timed.report().kind();
+        if (kind == ReportKind.LOAD || kind == ReportKind.SATURATED) {
+          isSaturatedByHostName.merge(
+              member.hostName(), kind == ReportKind.SATURATED, Boolean::logicalOr);
         }
       }
     }
-    return 2 * Collections.frequency(isBusyByHostName.values(), true) > isBusyByHostName.size();
+    return 2 * Collections.frequency(isSaturatedByHostName.values(), true)
+        > isSaturatedByHostName.size();
   }
 
   private void judgeOutliers(Symptom symptom, Map<String, Sample> outliers, int maxCount) {

@@ -390,7 +390,7 @@ public final class PartitionAgent {
   }
 
   private byte getLoadLevel() {
-    if (congestion.isCongested()) {
+    if (congestion.hasLongGaps()) {
       return LoadLevel.CONGESTED;
     }
     return saturation.isBusy() ? LoadLevel.BUSY : LoadLevel.LIGHT;

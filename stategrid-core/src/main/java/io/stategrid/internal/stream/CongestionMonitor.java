@@ -17,11 +17,15 @@ public final class CongestionMonitor {
 
   private static final long MIN_GAP_LIMIT_NS = 10_000_000;
 
+  /** With a short tick, the timers of a busy machine alone cause longer gaps than that. */
+  private static final long MIN_LONG_GAP_NS = 4_000_000;
+
   private final MemberContext context;
   private long heartbeatTimeNs;
   private long smoothedGapNs;
   private long congestionStartNs;
   private long congestionEndNs;
+  private long longGapEndNs;
 
   public CongestionMonitor(MemberContext context) {
     this.context = context;
@@ -39,12 +43,18 @@ public final class CongestionMonitor {
         congestionStartNs = context.getNowNs();
       }
       congestionEndNs = context.getNowNs() + Math.max(CONGESTION_MEMORY_NS, 2 * gapLimitNs);
+      longGapEndNs = smoothedGapNs > MIN_LONG_GAP_NS ? congestionEndNs : longGapEndNs;
     }
   }
 
   /** Returns whether this member's duty cycles have lately been much longer than a tick. */
   public boolean isCongested() {
     return context.getNowNs() < congestionEndNs;
+  }
+
+  /** Returns whether it is congested by gaps that are long enough to show a lack of capacity. */
+  public boolean hasLongGaps() {
+    return context.getNowNs() < longGapEndNs;
   }
 
   /** Returns whether the congestion has lasted longer than a few isolated stalls would cause. */

@@ -47,6 +47,18 @@ final class SlowHostsTest {
   }
 
   @Test
+  void starvedHostKeepsItsPrimariesOnlyWhileMostOthersAreSaturated() {
+    cluster.processes.forEach(process -> process.capacity = 500);
+    setSlow(second, true);
+    cluster.runFor(5_000);
+    assertEquals(6, cluster.countPrimaries(second));
+
+    cluster.processes.forEach(process -> process.capacity = Integer.MAX_VALUE);
+    cluster.processes.forEach(process -> process.isBusy = true);
+    cluster.waitUntil(() -> cluster.countPrimaries(second) == 0, 4_000);
+  }
+
+  @Test
   void pausesOfStarvedHostChangeNoMembership() {
     setSlow(second, true);
     cluster.runFor(5_000);

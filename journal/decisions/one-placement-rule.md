@@ -15,3 +15,54 @@ and costs each of the 240 processes two cluster states. On one machine, a satura
 ## Decision
 
 Targets now only say where the replicas are. `PrimaryPolicy` alone chooses among them. [The manual](../../docs/internals/cluster.md#placement) has the rule.
+
+- **Only harm is measured.** Saturation is a request that waits. A stall is time in which frames are older than the longest release delay. Fewer roles cure the first, and only another host the second.
+- **No move is undone by a timer.** A role returns to its home only if that lowers the peak load, and only after a time without incident. An idle owner wastes 1/n of the cluster, and a move disturbs
+  all n hosts, so that time grows with the square of n: 6 s at 6 hosts, 6 minutes at 60.
+- **A relieved owner remembers the load that saturated it,** instead of a backoff. Nothing that happened to it keeps it from taking load below that.
+- **Lasting is a sum, not a duration.** A host's excess stall time accumulates and drains. A threshold that had to hold for 3 s was met by the tail of an average after one burst.
+
+`PrimaryShifter`, its shifts, backoffs and returns, `PrimaryLoads`, and the choices in `PlacementTracker`, `MigrationPlanner` and `FailoverPlanner` are gone.
+The backoff of a slow host's verdict stays, because a narrow link looks healthy without its primaries.
+
+## Steps, and what each changed
+
+The runs are `full-day.yaml` on 60 virtual machines of 4 cores, one run each, on different sets whose steal time differed widely. Other changes went in meanwhile, so only the reasons in the logs are comparable.
+
+| Step | Result |
+| --- | --- |
+| Before | 37, 52 and 24 primary changes in the steady 30 s of three runs |
+| Saturation counts only waiting requests; no returns | About 20 changes in two minutes on a very noisy set. Most were now "its disk delays saves", by 150 to 190 ms. |
+| Stalls are the frames' ages, not the links' heartbeats | 2 and 5 changes in the steady 30 s of two runs. The link meter counts 20 ms of a stall at most, and its 18 ms were below the new round of 19 ms. |
+| The same, with 16 busy loops on five hosts | Their roles had left within about 10 s, and none returned. But 18 hosts of that set were slow, there were 16 to 40 changes in the steady phase, and healthy hosts had 97.4% local reads. |
+| A delay that ends by itself raises its threshold | Replayed, the 14 slow saves of one run move 1 primary. |
+| A new coordinator finds the homes by the replicas | An election had moved 7 roles in 4 s. |
+| A starved host's members get 3 s ([451](../bugs/bug-451-starved-members-flap.md)) | Not measured by itself |
+
+The last three steps had not run on 60 machines when this was written.
+
+`NoisyClusterTest` replays the measured steal time of the first run. Its conversion to stalls is a model, fitted to the hosts' stale reads: none up to 25%, and 60% at 45%. It moves 20 primaries in the 48 s of the start,
+and 5 in the next 128 s. **That is above the goal of 2 a minute.** Each left a host that had lost over 30% of its time for 6 s or more, which no rule can tell from a starved one within seconds.
+
+On real processes, with five hosts on 4 shared cores, one was stopped for 35 ms of every 60. It was named after 2.4 s, had no role after 5.4 s, and got none in the next 12 s.
+
+## Options and wrong guesses
+
+| Option | Result |
+| --- | --- |
+| A score for each pair of a partition and a backup | Built first. Each step of a chain of returns waited for its own score, and a new owner waited although nothing spoke against it. The history is now per owner. |
+| Returns after 1 s for each host | 24 changes in the replay, against 16 with the square, under an earlier conversion |
+| A tolerated stall share of 10% at 60 hosts | 16 changes in that replay, against 25 with 4%. Rejected: five hosts just below 10% would make 0.8% of all reads stale. |
+| Move an idle partition off a saturated owner whenever a backup is light | About 30 useless moves in the script of 246. It now moves only away from a partition that saturates the owner alone. |
+| Keep asking the backups' load levels whether the other hosts have room | Failed on real processes: with a tick of 0.25 ms, idle hosts were "congested" by their timers, and a host that stalled for 40% of the time kept its roles. Now only waiting requests count, and gaps above 4 ms for congestion. |
+| Derive a partition's home from its primary | That is what made an election move roles and replicas. |
+| Balance by update rate without saturation | Not built. It would move primaries on a quiet machine, for a gain that [was never measured](placement.md#balancing-by-load). |
+
+## What is left
+
+- A role moves only among its three replicas. If all three are saturated or starved, it stays.
+- If a load fits nowhere, the remembered capacities grow until a move is tried again: about 4 moves a minute in the model.
+- An election loses the scores, the capacities and the learned spikes. The verdicts stay.
+- A starved host's socket overflows, which counts as packet loss, so its replicas move too.
+- The opening from a tenth to the full load still moves about 7 primaries from owners with cold code or little CPU time.
+- The coordinator plans four times a second while any host reports stalls, and allocates about 2 KB for each partition then. Heartbeats and their replies still allocate.

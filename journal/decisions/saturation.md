@@ -1,5 +1,7 @@
 # Relieving a saturated owner
 
+[One rule](one-placement-rule.md) has replaced the shifts, returns and backoffs below, and late ticks no longer count.
+
 ## Problem
 
 [Placement by load](placement.md) starts at 150,000 updates/s on one owner. An owner on a slow core saturates at the firm's

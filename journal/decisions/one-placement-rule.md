@@ -34,7 +34,7 @@ The runs are `full-day.yaml` on 60 virtual machines of 4 cores, one run each, on
 | Before | 37, 52 and 24 primary changes in the steady 30 s of three runs |
 | Saturation counts only waiting requests; no returns | About 20 changes in two minutes on a very noisy set. Most were now "its disk delays saves", by 150 to 190 ms. |
 | Stalls are the frames' ages, not the links' heartbeats | 2 and 5 changes in the steady 30 s of two runs. The link meter counts 20 ms of a stall at most, and its 18 ms were below the new round of 19 ms. |
-| The same, with 16 busy loops on five hosts | Their roles had left within about 10 s, and none returned. But 18 hosts of that set were slow, there were 16 to 40 changes in the steady phase, and healthy hosts had 97.4% local reads. |
+| The same, with 16 busy loops on five hosts | Their roles had left within about 10 s, and none returned under that load. But 18 hosts of that set were slow, the steady phase had about 20 changes in the log and 40 by the runner, and healthy hosts had 97.4% local reads. |
 | A delay that ends by itself raises its threshold | Replayed, the 14 slow saves of one run move 1 primary. |
 | A new coordinator finds the homes by the replicas | An election had moved 7 roles in 4 s. |
 | A starved host's members get 3 s ([451](../bugs/bug-451-starved-members-flap.md)) | Not measured by itself |
@@ -42,7 +42,7 @@ The runs are `full-day.yaml` on 60 virtual machines of 4 cores, one run each, on
 The last three steps had not run on 60 machines when this was written.
 
 `NoisyClusterTest` replays the measured steal time of the first run. Its conversion to stalls is a model, fitted to the hosts' stale reads: none up to 25%, and 60% at 45%. It moves 20 primaries in the 48 s of the start,
-and 5 in the next 128 s. **That is above the goal of 2 a minute.** Each left a host that had lost over 30% of its time for 6 s or more, which no rule can tell from a starved one within seconds.
+and 5 in the next 128 s. **That is above the goal of 2 a minute.** Each left a host that had lost at least 30% of its time for 6 s or more, which no rule can tell from a starved one within seconds.
 
 On real processes, with five hosts on 4 shared cores, one was stopped for 35 ms of every 60. It was named after 2.4 s, had no role after 5.4 s, and got none in the next 12 s.
 

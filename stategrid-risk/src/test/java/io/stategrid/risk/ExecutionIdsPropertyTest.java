@@ -158,14 +158,15 @@ class ExecutionIdsPropertyTest extends BookFixture {
     storeRow("2\0S" + OTHER_INSTRUMENT, (OTHER_INSTRUMENT << 2) | 2);
     List<Fill> storedFills =
         List.of(
+            new Fill(INSTRUMENT, 1, 0),
             new Fill(OTHER_INSTRUMENT, -1, 1),
             new Fill(INSTRUMENT, 1, 2),
             new Fill(OTHER_INSTRUMENT, -1, 2));
     Fill newLeg = new Fill(INSTRUMENT, -1, 2);
     book.advanceTime(Duration.ofDays(6));
 
-    storedFills.forEach(fill -> assertFalse(addFill(fill), fill.toString()));
     assertTrue(addFill(newLeg));
+    storedFills.forEach(fill -> assertFalse(addFill(fill), fill.toString()));
 
     book.advanceTime(Duration.ofDays(2));
     storedFills.forEach(fill -> assertTrue(addFill(fill), fill.toString()));

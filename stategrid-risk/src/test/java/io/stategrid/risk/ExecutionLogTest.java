@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Table;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Compares {@link ExecutionLog} with a list of its entries. */
 class ExecutionLogTest extends BookFixture {
@@ -75,6 +78,22 @@ class ExecutionLogTest extends BookFixture {
     appendTrades(20_000);
     assertSum(START_MS);
     assertTrue(book.getAccessedRowCount() < 100, "rowCount=" + book.getAccessedRowCount());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 440: one update reads all of a position's log since the cutoff",
+      withExceptions = AssertionFailedError.class)
+  void sumsTradingDayOfHotPositionWithinTheRowLimit() {
+    int tradeCount = 3000;
+    appendTrades(tradeCount);
+    var lengths =
+        book.listRecords(ExecutionLog.TABLE).stream()
+            .mapToInt(ExecutionLog::packedLength)
+            .summaryStatistics();
+    long rowCount =
+        lengths.getSum() * Duration.ofHours(8).toMillis() / tradeCount / lengths.getMax();
+    assertTrue(rowCount <= 4096, "rowCount=" + rowCount);
   }
 
   private void appendTrades(int count) {

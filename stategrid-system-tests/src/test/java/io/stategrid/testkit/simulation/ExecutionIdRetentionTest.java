@@ -11,6 +11,7 @@ import io.stategrid.risk.FillArguments;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.TradeArguments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The memory and the lifetime of fills' execution ids, in simulated time. */
 class ExecutionIdRetentionTest {
@@ -34,10 +37,25 @@ class ExecutionIdRetentionTest {
 
       ids.limit(fillCount).forEach(id -> assertFills(grid, RiskStatus.APPLIED, id));
 
-      long bytesPerFill =
-          (getStatistic(grid.getPrimary(), "row_memory_bytes") - startBytes) / fillCount;
-      long dailyFillCount = 30_000L * Duration.ofHours(8).toSeconds();
-      assertTrue(bytesPerFill * dailyFillCount < 48L << 30, "bytesPerFill=" + bytesPerFill);
+      assertDayFits(grid, startBytes, fillCount);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 262: each trade is a row in memory for the whole retention",
+      withExceptions = AssertionFailedError.class)
+  void tradesOfOneTradingDayFitTheRowMemory() {
+    try (CounterCluster grid = createCluster(1)) {
+      long startBytes = getStatistic(grid.getPrimary(), "row_memory_bytes");
+      int tradeCount = 1000;
+
+      for (int id = 1; id <= tradeCount; id++) {
+        TradeArguments trade = new TradeArguments(1, 1, 10_000, "20270115-" + id, "");
+        grid.getPrimary().getClient().update(model.getTradeProcessor(), KEY, trade);
+      }
+
+      assertDayFits(grid, startBytes, tradeCount);
     }
   }
 
@@ -83,6 +101,13 @@ class ExecutionIdRetentionTest {
 
       assertFills(grid, RiskStatus.DUPLICATE, ids);
     }
+  }
+
+  private static void assertDayFits(CounterCluster grid, long startBytes, int fillCount) {
+    long bytesPerFill =
+        (getStatistic(grid.getPrimary(), "row_memory_bytes") - startBytes) / fillCount;
+    long dailyFillCount = 30_000L * Duration.ofHours(8).toSeconds();
+    assertTrue(bytesPerFill * dailyFillCount < 48L << 30, "bytesPerFill=" + bytesPerFill);
   }
 
   private CounterCluster createCluster(long seed) {

@@ -8,6 +8,8 @@
   entries for 2 s, or most hosts have had none of its frames for 3 s. Both are verdicts on the host, so `status` exits with 1, and the roles stay away for 8 s or more.
 - **Wrong guess:** that every severe symptom could ignore the room. Hosts whose links were degraded in turn then lost their replicas at the same time, which
   `DegradedHostTest.hostsWhoseLinksAreDegradedInTurnLoseTheirRolesOnlyOneAtATime` forbids.
+- **Second wrong guess:** that the new symptoms cover two hosts with a wrong MTU. On real processes, the long requests never reached them, so nothing was pending there, and only a healthy host
+  whose two backups they were got a verdict. A loss that lasts 2.5 s now needs no room either (`SlowHostsTest.twoHostsOfFiveWithLastingLossBothLoseTheirPrimaries`).
 - **Not counted:** entries that the backups have received but not saved. Another primary would wait for the same disks, which have their own rules.
 - **Test:** `OpenOutagesTest.primariesLeaveBrokenLinkBesideSlowDisk`, `SlowHostTest.primaryThatCommitsNothingIsReplaced` and `SlowHostsTest.primaryIsReplacedOnlyIfMostHostsLackItsFrames`.
   The tester's script and its control pass on real processes; no update failed, and the longest took 2.1 s.

@@ -24,6 +24,9 @@ final class HostHealth {
   /** Replicas move only for a severe symptom that has outlasted the move of the primaries. */
   private static final long IMPAIRMENT_DELAY_NS = 750_000_000;
 
+  /** A wrong MTU can stop requests before any entry is pending, so a lasting loss needs no room. */
+  private static final long MAX_TOLERATED_LOSS_NS = 2_500_000_000L;
+
   /** The highest value of one host's members, and since when one of them has been harmful. */
   private record Sample(long value, long harmfulSinceNs) {
     static final Sample NONE = new Sample(0, Long.MAX_VALUE);
@@ -236,7 +239,8 @@ final class HostHealth {
       } else if (durationNs < symptom.confirmationDelayNs) {
         isAwaitingConfirmation |= durationNs >= 0;
       } else if (symptom.stopsPartitions()
-          || (outliers.size() <= maxCount && tryMakeRoom(symptom, maxCount, outliers.keySet()))) {
+          || (outliers.size() <= maxCount && tryMakeRoom(symptom, maxCount, outliers.keySet()))
+          || (symptom == Symptom.PACKET_LOSS && durationNs >= MAX_TOLERATED_LOSS_NS)) {
         recordSymptom(hostName, symptom, sample);
       }
     });

@@ -59,6 +59,16 @@ final class SlowHostsTest {
   }
 
   @Test
+  void twoHostsOfFiveWithLastingLossBothLoseTheirPrimaries() {
+    FakeCluster hosts = FakeCluster.startCluster(5, 1);
+    List<Node> lossy = List.of(hosts.processes.get(1), hosts.processes.get(3));
+
+    lossy.forEach(process -> process.transport.linkQuality = new LinkQuality(16, 0, List.of()));
+
+    hosts.waitUntil(() -> lossy.stream().mapToLong(hosts::countPrimaries).sum() == 0, 3_500);
+  }
+
+  @Test
   void pausesOfStarvedHostChangeNoMembership() {
     setSlow(second, true);
     cluster.runFor(5_000);

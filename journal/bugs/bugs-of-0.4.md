@@ -55,9 +55,9 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 244 | [A backlog that reached the timeout turned a caller's throughput into zero](bug-244-backlog-expires-in-flight.md) |
 | 245 | [A burst of long updates stopped all partitions, and the backups reloaded](bug-245-long-entries-overrun-backups.md) |
 | 246 | [A brief saturation blocks the relief of a saturated owner](bug-246-backoff-blocks-relief.md) |
-| 247 | [A relay that cannot send stays the relay](bug-247-mute-relay.md) |
+| 247 | [A relay that cannot send stayed the relay](bug-247-mute-relay.md) |
 | 248 | [A rolling change of `fan_out` stopped partitions](bug-248-mixed-fan-out.md) |
-| 249 | [Two-hop routes keep unfit forwarders](bug-249-unfit-forwarders.md) |
+| 249 | [Two-hop routes kept unfit forwarders](bug-249-unfit-forwarders.md) |
 | 250 | [With four voters, a failed disk or a wrong MTU cost the tolerance of one crash](bug-250-impaired-fourth-voter.md) |
 | 251 | [A pause of 2 s ended a leave as `CLOSED`, with nothing handed over](bug-251-pause-ends-leave.md) |
 | 252 | [One host's slow disk keeps another's broken link in its primary roles](bug-252-slow-disk-hides-broken-link.md) |
@@ -160,6 +160,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 401 | [an import added a fill whose time was an hour ahead](bug-401-future-time-doubles-fill.md) |
 | 450 | [Every cluster state was sent again, twice for each member](bug-450-state-repairs.md) |
 | 451 | [The members of a starved host were marked down and up every few seconds](bug-451-starved-members-flap.md) |
+| 460 | [A paused writer did not count its own expiry](bug-460-paused-writer-misses-expiry.md) |
+| 461 | [A host that woke from a pause took all its links for cut](bug-461-waking-host-reroutes.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

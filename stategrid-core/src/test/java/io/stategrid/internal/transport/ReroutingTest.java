@@ -182,13 +182,12 @@ class ReroutingTest {
     network.runTicks(20);
     TestProcess sleeper =
         siblings.stream().filter(process -> process.transport.isRelay()).findFirst().orElseThrow();
-    long takeoverCount = sleeper.getCounter("relay_takeovers");
     for (int count = 0; count < 10; count++) {
       pauseProcess(network, sleeper, 40);
       sleeper.transport.addIdleTime(40 * TestNetwork.TICK_NS);
       network.runTicks(3);
     }
-    assertEquals(takeoverCount, sleeper.getCounter("relay_takeovers"));
+    assertFalse(sleeper.transport.isRelay());
     assertEquals(2, countRelays(network));
   }
 

@@ -60,6 +60,9 @@ On real processes, with five hosts on 4 shared cores, one was stopped for 35 ms 
 
 ## What is left
 
+- **`medium-maintenance.yaml` misses its goal** of no refused mark from 2 s after the last fault. In three runs on 32 cores, 86.3, 99.7 and 81.2% of the marks were acknowledged in the last 10 s, with 0, 0 and 4 primary changes.
+  Two of them refused marks before the first fault too. That is not traced. Callers may refuse marks while the primary's queue still empties in most ticks, or no backup may have counted as light.
+  The runs preceded the change to congestion above.
 - A role moves only among its three replicas. If all three are saturated or starved, it stays.
 - If a load fits nowhere, the remembered capacities grow until a move is tried again: about 4 moves a minute in the model.
 - An election loses the scores, the capacities and the learned spikes. The verdicts stay.

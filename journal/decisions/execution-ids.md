@@ -30,7 +30,7 @@ So random ids fit 48 GiB within 2.3 times their limit, and no disk is needed for
 | Buckets | Each position has a linear hash table over a bijective hash. A bucket stores only the bits that its index does not imply: 6 bytes from 2^18 buckets on. A delta row is flushed to a base row after 16 ids. | With entries of e bytes and bases of S, a fill logs about sqrt(2eS) bytes. One row for each bucket would log S. |
 | Which one | A book starts at most 1,024 streams in a window. An id without a stream, or below its stream's last, goes to the buckets. | Random ids would start a stream each. |
 | Expiry | Each entry has its window, a 64th to a 128th of the retention. It has expired when the window's row has. | Later ids rewrite a row, so its own expiry says nothing about its first id. |
-| Execution log | Varints; one entry for each millisecond; every 16 and 256 pages are merged once. | A merge copies each entry once, while appending to a long page copies it many times. |
+| Execution log | Varints; one entry for each millisecond; every 16 and 256 pages are merged once, and [summaries](../bugs/bug-440-import-after-many-fills.md) skip merged rows. | A merge copies each entry once, while appending to a long page copies it many times. |
 | Earlier releases | Their rows stay in `risk.executions`, are looked up first, and expire by themselves. | No migration. `catalog set-retention` names the same four tables. |
 
 Three rules keep the shortcut "above the stream, so new" exact. Each has a mutant that `ExecutionIdsPropertyTest` detects.

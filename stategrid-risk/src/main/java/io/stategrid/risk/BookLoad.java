@@ -1,6 +1,8 @@
 package io.stategrid.risk;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,6 +218,24 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     byte[] positions = new byte[arguments.length - BATCH_HEADER_LENGTH];
     ByteBuffer.wrap(arguments).get(BATCH_HEADER_LENGTH, positions);
     return new LoadArguments(0, positions, (int) getValue(1));
+  }
+
+  /** Returns two loads with half of this one's positions each, or none unless it has several. */
+  public List<BookLoad> splitBatch() {
+    int positionCount = (arguments.length - BATCH_HEADER_LENGTH) / PositionBatch.ITEM_LENGTH;
+    if (positionCount < 2) {
+      return List.of();
+    }
+    int middleOffset = BATCH_HEADER_LENGTH + positionCount / 2 * PositionBatch.ITEM_LENGTH;
+    return List.of(
+        slicePositions(BATCH_HEADER_LENGTH, middleOffset),
+        slicePositions(middleOffset, arguments.length));
+  }
+
+  private BookLoad slicePositions(int startOffset, int endOffset) {
+    byte[] slice = Arrays.copyOf(arguments, BATCH_HEADER_LENGTH + endOffset - startOffset);
+    System.arraycopy(arguments, startOffset, slice, BATCH_HEADER_LENGTH, endOffset - startOffset);
+    return new BookLoad(name, runId, kind, slice);
   }
 
   /** Completes the result of a static method, which belongs to no run. */

@@ -12,7 +12,8 @@ import java.time.Duration;
 /**
  * A page of one position's executions, in booking order. The row key of the newest page is the
  * instrument. A full page moves to a string key with its index, in a table with a retention. Every
- * 16 and 256 full pages are merged into the row of the last one.
+ * 16 and 256 full pages are merged into the row of the last one. Beside a row of 256 pages is a
+ * summary: one entry with the net quantity and the earliest times of up to 64 such rows.
  *
  * @param pageIndex the index of the first page in this row
  * @param earlierMaxTimeMs the latest time in all earlier pages
@@ -52,6 +53,7 @@ record ExecutionLog(
 
   private static final int MERGED_PAGE_COUNT = 16;
   private static final int MAX_MERGED_PAGE_COUNT = 256;
+  private static final int MAX_SUMMARY_PAGE_COUNT = 64 * MAX_MERGED_PAGE_COUNT;
 
   private static final ThreadLocal<LogEntries> ENTRY_BUFFER =
       ThreadLocal.withInitial(LogEntries::new);
@@ -79,6 +81,9 @@ record ExecutionLog(
       Row<ExecutionLog> fullPage = getFullPage(context, instrument, pageCount - 1);
       mergePages(context, instrument, pageCount - mergedCount, head, fullPage)
           .storeEntries(fullPage, 0);
+      if (mergedCount == MAX_MERGED_PAGE_COUNT) {
+        summarizePages(context, instrument, pageCount - 1, fullPage);
+      }
       head.setLong(PAGE_INDEX, pageCount);
       head.setLong(EARLIER_MAX_TIME_MS, maxTimeMs);
       entries.clearEntries(maxTimeMs);
@@ -115,12 +120,54 @@ record ExecutionLog(
       if (page.getLong(EARLIER_MAX_TIME_MS) < cutoffMs) {
         break;
       }
-      page = getFullPage(context, instrument, page.getLong(PAGE_INDEX) - 1);
+      page = findSummaryOrPage(context, instrument, page.getLong(PAGE_INDEX) - 1, cutoffMs);
       if (!page.exists()) {
         doubtHandler.run();
       }
     }
     return sum;
+  }
+
+  /** A summary stands for its pages only if all their executions are at or after the cutoff. */
+  private static Row<ExecutionLog> findSummaryOrPage(
+      ProcessorContext context, long instrument, long pageIndex, long cutoffMs) {
+    if ((pageIndex + 1) % MAX_MERGED_PAGE_COUNT == 0) {
+      Row<ExecutionLog> summary = getSummary(context, instrument, pageIndex);
+      LogEntries entries = loadEntries(summary);
+      if (entries.seekNextEntry() && entries.getTimeMs() >= cutoffMs) {
+        return summary;
+      }
+    }
+    return getFullPage(context, instrument, pageIndex);
+  }
+
+  /** Extends the previous summary by {@code page}. Writes none if the quantity would overflow. */
+  private static void summarizePages(
+      ProcessorContext context, long instrument, long lastIndex, Row<ExecutionLog> page) {
+    long firstIndex = page.getLong(PAGE_INDEX);
+    Row<ExecutionLog> previous = getSummary(context, instrument, firstIndex - 1);
+    Row<ExecutionLog> first =
+        previous.exists() && firstIndex % MAX_SUMMARY_PAGE_COUNT != 0 ? previous : page;
+    long sum = 0;
+    long minTimeMs = Long.MAX_VALUE;
+    long minTradeTimeMs = Long.MAX_VALUE;
+    for (int part = first.getLong(PAGE_INDEX) < firstIndex ? 0 : 1; part < 2; part++) {
+      for (LogEntries entries = loadEntries(part == 0 ? first : page); entries.seekNextEntry(); ) {
+        if (LogEntries.overflowsSum(sum, entries.getQuantity())) {
+          return;
+        }
+        sum += entries.getQuantity();
+        minTimeMs = Math.min(minTimeMs, entries.getTimeMs());
+        minTradeTimeMs = Math.min(minTradeTimeMs, entries.getTradeTimeMs());
+      }
+    }
+    Row<ExecutionLog> summary = getSummary(context, instrument, lastIndex);
+    summary.setLong(PAGE_INDEX, first.getLong(PAGE_INDEX));
+    summary.setLong(EARLIER_MAX_TIME_MS, first.getLong(EARLIER_MAX_TIME_MS));
+    LogEntries entries = MERGE_BUFFER.get();
+    entries.clearEntries(first.getLong(EARLIER_MAX_TIME_MS));
+    entries.addEntry(sum, minTimeMs, minTradeTimeMs);
+    entries.storeEntries(summary, 0);
   }
 
   /**
@@ -175,6 +222,11 @@ record ExecutionLog(
       loadEntries(storedHead).storeEntries(head, PADDED_HEAD_LENGTH);
       storedHead.delete();
     }
+  }
+
+  private static Row<ExecutionLog> getSummary(
+      ProcessorContext context, long instrument, long lastIndex) {
+    return context.getRow(TABLE, StringKeys.formatKey(instrument).append('+').append(lastIndex));
   }
 
   private static Row<ExecutionLog> getFullPage(

@@ -77,11 +77,10 @@ final class LogEntries {
    */
   boolean addEntry(long newQuantity, long newTimeMs, long newTradeTimeMs, int maxLength) {
     while (seekNextEntry()) {}
-    long sum = quantity + newQuantity;
-    boolean overflows = ((quantity ^ sum) & (newQuantity ^ sum)) < 0;
+    boolean overflows = overflowsSum(quantity, newQuantity);
     if (quantityOffset != 0 && timeMs == newTimeMs && tradeTimeMs == newTradeTimeMs && !overflows) {
       buffer.position(quantityOffset);
-      quantity = sum;
+      quantity += newQuantity;
     } else if (length < maxLength) {
       Varints.putValue(buffer, newTimeMs - timeMs);
       quantityOffset = buffer.position();
@@ -103,6 +102,11 @@ final class LogEntries {
 
   void addEntry(long newQuantity, long newTimeMs, long newTradeTimeMs) {
     addEntry(newQuantity, newTimeMs, newTradeTimeMs, Integer.MAX_VALUE);
+  }
+
+  static boolean overflowsSum(long first, long second) {
+    long sum = first + second;
+    return ((first ^ sum) & (second ^ sum)) < 0;
   }
 
   long getQuantity() {

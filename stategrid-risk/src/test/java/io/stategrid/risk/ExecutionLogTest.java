@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Table;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -80,20 +79,34 @@ class ExecutionLogTest extends BookFixture {
     assertTrue(book.getAccessedRowCount() < 100, "rowCount=" + book.getAccessedRowCount());
   }
 
+  /** These are 3 spans of summaries, and 200 rows. Only the cutoff's span is read row by row. */
+  @Test
+  void skipsMergedRowsByTheirSummaries() {
+    Random random = new Random(1);
+    while (entries.size() < 450_000) {
+      runInBook(context -> {
+        for (int index = 0; index < 500; index++) {
+          long timeMs = START_MS + entries.size() - (entries.size() == 420_000 ? 100_000 : 0);
+          long tradeTimeMs = timeMs - (entries.size() == 200_000 ? 150_000 : 0);
+          entries.add(new Entry(random.nextInt(-500, 500), timeMs, tradeTimeMs));
+          ExecutionLog.appendEntry(
+              context, INSTRUMENT, entries.getLast().quantity, timeMs, tradeTimeMs);
+        }
+      });
+    }
+    assertSum(START_MS);
+    assertTrue(book.getAccessedRowCount() < 40, "rowCount=" + book.getAccessedRowCount());
+    random.longs(60, START_MS, START_MS + entries.size()).forEach(this::assertSum);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Bug 440: one update reads all of a position's log since the cutoff",
+      value = "Bug 440: the pages of release 0.4 are never merged",
       withExceptions = AssertionFailedError.class)
-  void sumsTradingDayOfHotPositionWithinTheRowLimit() {
-    int tradeCount = 3000;
-    appendTrades(tradeCount);
-    var lengths =
-        book.listRecords(ExecutionLog.TABLE).stream()
-            .mapToInt(ExecutionLog::packedLength)
-            .summaryStatistics();
-    long rowCount =
-        lengths.getSum() * Duration.ofHours(8).toMillis() / tradeCount / lengths.getMax();
-    assertTrue(rowCount <= 4096, "rowCount=" + rowCount);
+  void sumsManyExecutionsOfRelease4FromFewRows() {
+    storePagesOfRelease4(400);
+    sumEntries(START_MS - 1000);
+    assertTrue(book.getAccessedRowCount() < 40, "rowCount=" + book.getAccessedRowCount());
   }
 
   private void appendTrades(int count) {

@@ -5,22 +5,28 @@ import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
+import io.stategrid.risk.BookLoad;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Keeps a limited number of loads in flight. A load is idempotent, so one that ends as {@code
- * NOT_APPLIED} or {@code UNKNOWN} is repeated. For one thread.
+ * NOT_APPLIED} or {@code UNKNOWN} is repeated. A batch whose execution logs have too many rows for
+ * one update is halved. For one thread.
  */
 public final class LoadWindow {
   private record Load<R>(
       long book,
       Supplier<CompletableFuture<UpdateResult<R>>> submission,
-      Consumer<R> resultHandler) {}
+      Consumer<R> resultHandler,
+      Supplier<List<Load<R>>> splitter) {}
 
   private record Attempt<R>(Load<R> load, int number, CompletableFuture<UpdateResult<R>> result) {}
+
+  private static final String ROW_LIMIT_ERROR = "one update may access at most";
 
   private final Grid grid;
   private final int maxInFlight;
@@ -43,8 +49,7 @@ public final class LoadWindow {
   public <A, R> void submitLoad(
       Processor<A, R> processor, long book, A arguments, Consumer<R> resultHandler) {
     awaitAttempts(maxInFlight - 1);
-    startAttempt(
-        new Load<>(book, () -> grid.updateAsync(processor, book, arguments), resultHandler), 1);
+    startAttempt(createLoad(processor, book, arguments, resultHandler), 1);
   }
 
   /** Waits until every load is applied. Throws as {@link #submitLoad} does. */
@@ -55,6 +60,20 @@ public final class LoadWindow {
   /** Returns whether a load was repeated although it may have been applied. */
   public boolean hasUnknownOutcome() {
     return hasUnknownOutcome;
+  }
+
+  private <A, R> Load<R> createLoad(
+      Processor<A, R> processor, long book, A arguments, Consumer<R> resultHandler) {
+    Class<A> type = processor.getArgumentSchema().getRecordType();
+    return new Load<>(
+        book,
+        () -> grid.updateAsync(processor, book, arguments),
+        resultHandler,
+        () ->
+            (arguments instanceof BookLoad load ? load.splitBatch() : List.<BookLoad>of())
+                .stream()
+                    .map(half -> createLoad(processor, book, type.cast(half), resultHandler))
+                    .toList());
   }
 
   private <R> void startAttempt(Load<R> load, int number) {
@@ -69,7 +88,13 @@ public final class LoadWindow {
 
   private <R> void awaitAttempt(Attempt<R> attempt) {
     UpdateResult<R> result = attempt.result().join();
-    if (result.outcome() == Outcome.APPLIED) {
+    List<Load<R>> halves =
+        String.valueOf(result.error()).contains(ROW_LIMIT_ERROR)
+            ? attempt.load().splitter().get()
+            : List.of();
+    if (!halves.isEmpty()) {
+      halves.forEach(half -> startAttempt(half, 1));
+    } else if (result.outcome() == Outcome.APPLIED) {
       attempt.load().resultHandler().accept(result.getValueOrThrow());
     } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {
       hasUnknownOutcome |= result.outcome() == Outcome.UNKNOWN;

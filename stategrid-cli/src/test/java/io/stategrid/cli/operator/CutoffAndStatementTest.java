@@ -25,7 +25,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,32 @@ final class CutoffAndStatementTest {
         .getValueOrThrow();
     reportTrade(7, 2, 10);
     cluster.runCommand("get", 1, 7, 8).assertMatches(0, "7: quantity=312 ", "8: quantity=-5 ");
+  }
+
+  /** Each of these positions has 31 rows in its log: 256 pages of 3 trades. */
+  @Test
+  void loadsBatchWhoseLogsExceedTheRowsOfOneUpdate() throws IOException {
+    StringBuilder rows = new StringBuilder();
+    for (int instrument = 100; instrument < 228; instrument++) {
+      List<CompletableFuture<?>> results = new ArrayList<>();
+      for (int index = 0; index < 768; index++) {
+        long quantity = (index % 2 == 0 ? 1 : -1) * (1L << 34) + 1;
+        long timeMs = cutoff.toEpochMilli() + index % 2 * 2_000_000;
+        results.add(
+            grid.updateAsync(
+                OperatedCluster.MODEL.getTradeProcessor(),
+                1,
+                new TradeArguments(instrument, quantity, 1, instrument + "-" + index, "", timeMs)));
+      }
+      results.forEach(CompletableFuture::join);
+      rows.append("1,").append(instrument).append(",5,10,\n");
+    }
+
+    overwritePositions(rows.toString().strip(), "--name=today").assertMatches(0);
+
+    cluster
+        .runCommand("get", 1, 100, 227)
+        .assertMatches(0, "100: quantity=773 ", "227: quantity=773 ");
   }
 
   @Test

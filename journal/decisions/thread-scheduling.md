@@ -38,3 +38,21 @@ refuse a lease of 40 ms that works; the delay stays two ticks below the lease in
 
 `CongestionMonitor` limited each gap to 10 ms and compared it with four ticks, so from a tick of 2.5 ms it never fired. The limit is
 now at least five ticks, which changes nothing up to a tick of 2 ms.
+
+## The short time slice is removed
+
+The agent asked for a time slice of 1.2 ms ([why](release-delay.md)), which had never been compared with the default by itself.
+`medium.yaml`, untuned, alternating on 32 vCPUs with Linux 6.18. The first four pairs are of `c3f2b291`. The fifth is of `3429874b` on another machine,
+and repeats the disturbed first pair; it was disturbed too. No run had a violation.
+
+| | With the slice | Without |
+| --- | --- | --- |
+| CPU wait of the whole run of about 55 s, s | 191, 17, 0.5, 1.6; 109 | 56, 54, 2.2, 1.4; 166 |
+| Local reads, % | 99.58, 99.71, 99.74, 99.74; 99.61 | 98.42, 99.74, 99.75, 99.81; 99.62 |
+| Update p50, ms | 22.3, 11.3, 9.7, 9.7; 20.3 | 34.1, 14.9, 10.4, 10.2; 17.8 |
+| Update p99, ms | infinite, 100, 112, 23; infinite | infinite, 566, 117, 22; infinite |
+| Primary changes | 0, 0, 0, 0; 0 | 11, 0, 0, 0; 0 |
+
+Every median lies within the other side's range. The two quiet pairs suggest 0.6 ms of the update p50, and show no more local reads; two pairs do not establish that.
+On 60 VMs of 4 cores, in one run, the relay waited for a core 0.38 times as long as it ran on 6 hosts without the slice, and 0.55 times on 5 hosts with it.
+So the request is deleted, and with it the check for a [seccomp filter](../bugs/bug-261-seccomp-filter.md).

@@ -185,7 +185,6 @@ final class AgentThread implements CallWatchdog.AgentControl {
     try {
       logQueue.bindCurrentThread();
       kernelThreadId = ThreadScheduling.getCurrentThreadId();
-      ThreadScheduling.requestShortTimeSlice();
       while (!isStopRequested
           && failureLatch.getFailure() == null
           && !node.getClusterAgent().hasStopped()) {

@@ -24,15 +24,8 @@ public final class ThreadScheduling {
 
   // The layout of struct sched_attr.
   private static final int ATTRIBUTES_LENGTH = 48;
-  private static final long POLICY_OFFSET = 4;
   private static final long NICENESS_OFFSET = 16;
-  private static final long RUNTIME_OFFSET = 24;
-  private static final int SCHED_OTHER = 0;
 
-  /** Below the default of 1.4 to 3 ms, but longer than a duty cycle, which it would interrupt. */
-  private static final long SHORT_TIME_SLICE_NS = 1_200_000;
-
-  private static final int PR_GET_SECCOMP = 21;
   private static final int CORE_MASK_LENGTH = 1024;
 
   private ThreadScheduling() {}
@@ -134,32 +127,9 @@ public final class ThreadScheduling {
     }
   }
 
-  /**
-   * Asks for a short time slice, which lets the thread preempt busy threads when it wakes. Its
-   * share of the processor does not change. Kernels before 6.12 ignore the request. Under a seccomp
-   * filter it is omitted: nothing tells whether that would kill the process for it.
-   */
-  public static void requestShortTimeSlice() {
-    Libc libc = new Libc();
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_LENGTH, Long.BYTES);
-      long address = attributes.address();
-      if (!hasSeccompFilter()
-          && tryReadAttributes(libc, 0, attributes)
-          && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
-        attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_TIME_SLICE_NS);
-        libc.invoke(Libc.SystemCall.SCHED_SETATTR, 0, address, 0, 0, 0);
-      }
-    }
-  }
-
   private static boolean tryReadAttributes(Libc libc, int threadId, MemorySegment attributes) {
     long address = attributes.address();
     return libc.invoke(Libc.SystemCall.SCHED_GETATTR, threadId, address, ATTRIBUTES_LENGTH, 0, 0)
         == 0;
-  }
-
-  private static boolean hasSeccompFilter() {
-    return new Libc().invoke(Libc.SystemCall.PRCTL, PR_GET_SECCOMP, 0, 0, 0, 0) > 0;
   }
 }

@@ -76,6 +76,19 @@ The last row suggests that the runner's longer tick is needed only while the mac
 An agent takes about 360 us per tick, mostly in cache misses: 60 frames, each of which touches a dozen cold objects. That cost
 does not depend on the load.
 
+## With one copy for each host
+
+`full-packed.yaml` at `3429874b`, untuned, on 32 vCPUs with 128 GiB; one run each. **The target of 99% local reads at a tenth of the load is missed, and no load is known to hold.**
+
+| Load | Wall time; CPU wait, s | Joined; loaded, s | Result |
+| --- | --- | --- | --- |
+| 10% | 199; 375 | 142; failed | An update of the import exceeded `update_timeout`. The hypervisor disturbed this run, and it was not repeated. |
+| 5% | 337; 38 | 110; 67 | 1 to 26% local reads in samples 6 s apart, and 60 to 4,800 failed updates/s. The measurement's own timeout ended it after 61 of 70 s, so nothing was checked. |
+
+The second run averaged 29.6 cores from its start, so the machine is saturated by work that does not follow the load. Available memory fell to 11 GiB.
+Neither run reached the summary with the cores of each thread group, so the bottleneck is not traced. The compilers of 240 JVMs are the suspect:
+those of 24 take 20 to 22 cores in the first 3 s of `medium-open.yaml`'s load. The runs above that held had raised priorities and fewer compiler optimizations.
+
 ## Not tried
 
 - An ahead-of-time cache with profiles.

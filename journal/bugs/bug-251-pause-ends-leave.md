@@ -11,4 +11,4 @@ A member that loses the majority all the same still ends as `CLOSED` after 1 s, 
 
 **Cost.** The vote moves after the replicas, which adds its two commits to the leave.
 
-**Test.** `DepartureTest.pauseOfLoadingMemberDoesNotEndHandover`.
+**Test.** `DepartureTest.pauseOfLoadingMemberDoesNotEndHandover`. For the leave without a majority, `OpenRestartIssuesTest.pauseOfBothOtherVotersDoesNotEndHandover` is expected to fail.

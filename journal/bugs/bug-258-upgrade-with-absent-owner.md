@@ -11,4 +11,4 @@ Retiring the dropped versions in the risk model would have fixed only this relea
 
 **Cost.** Until those 3 s have passed, `status` still gives the wrong reason.
 
-**Test.** `OwnerEligibilityTest.fullRestartOnTheNextVersionNeedsNoAbsentOwner`.
+**Test.** `OwnerEligibilityTest.fullRestartOnTheNextVersionNeedsNoAbsentOwner`. For those 3 s, `OpenRestartIssuesTest.statusReportsNoLossWhileUpgradeAwaitsAbsentOwner` is expected to fail.

@@ -5,4 +5,4 @@
 - **How it showed:** With that wait mocked at 950 ms, the agent paused for a second during an import.
 - **Cause:** The call waits for a worker on every core, under the lock that the agent takes to grow its copy.
 - **Direction:** Not attempted. It should run outside that lock.
-- **Test:** None. The wait needs a real-time thread or a supervisor of system calls.
+- **Test:** `BlockedCollapseTest` is expected to fail. A seccomp filter on one of its threads holds the call.

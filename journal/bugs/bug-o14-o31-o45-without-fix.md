@@ -24,3 +24,4 @@ A repetition with its `updateId` is rejected. See [bug 84](bug-084-repeated-rele
 A quantity of 100 with four decimal places is the valid quantity 0.01, so no value shows the mistake. The forms that take a `BigDecimal` cannot make it, and a bare id of a named instrument is refused
 unless the caller states that it has encoded the numbers. Passing the number of decimal places too would only ask the same caller for a second statement. A wrong price is caught by the collar, if the book has one.
 Over HTTP, the `risk.` tables are the stored rows, whose scale depends on each row's instrument; the views of the same reader decode them.
+`InstrumentTermsTest.refusesOrderFor100WhoseCallerOmitsDecimalPlaces` is expected to fail.

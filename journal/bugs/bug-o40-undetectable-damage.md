@@ -8,3 +8,5 @@ What other evidence can show is used: a total, the format of the rows above, a m
 from one, and `--overwrite` one that omits a book.
 
 One more option was considered: refusing each file without a final line end. Spreadsheets and editors write such files, and a cut at a row's end would still pass.
+
+`RealFileTest.refusesFileWithoutTotalsThatLacksItsLastRow` and `refusesLimitInThousandsThatFileDoesNotState` are expected to fail.

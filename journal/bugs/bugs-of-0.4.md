@@ -105,6 +105,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 292 | [`awaitVersion` did not make the standby take over](bug-292-version-wait-stall.md) |
 | 293 | [`get` ignored a parent's halt, and several messages named no remedy](bug-293-control-messages.md) |
 | 293 | [two statements about imports were false](bug-293-import-messages.md) |
+| 293 | [the remaining false statements](bug-293-remaining-messages.md) |
 | 301 | [A copied table kept deleting rows after its retention was lengthened](bug-301-lengthened-retention-deletes-rows.md) |
 | 302 | [One restart without a copied table's retention removed it for good](bug-302-omitted-retention-is-permanent.md) |
 | 303 | [A reader that the recovered state did not list never terminated](bug-303-unlisted-reader-never-terminates.md) |
@@ -158,6 +159,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 398 | [the fix of 204 added fills that the position file included](bug-398-earlier-trade-with-reused-order-id.md) |
 | 400 | [an unknown spelling of a hundredth took the rate of its whole currency](bug-400-unknown-minor-unit.md) |
 | 401 | [an import added a fill whose time was an hour ahead](bug-401-future-time-doubles-fill.md) |
+| 420 | [a pause of the gateway ended a healthy session](bug-420-pause-ends-healthy-session.md) |
+| 421 | [a logon during a slow disconnection left the session stuck](bug-421-logon-during-disconnection.md) |
 | 450 | [Every cluster state was sent again, twice for each member](bug-450-state-repairs.md) |
 | 451 | [The members of a starved host were marked down and up every few seconds](bug-451-starved-members-flap.md) |
 | 460 | [A paused writer did not count its own expiry](bug-460-paused-writer-misses-expiry.md) |
@@ -165,6 +168,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |
+| O21 | [an import after an upgrade misses an undated fill that equals a correction](bug-o21-unlogged-fill-equals-correction.md) |
 | O22 | [O22: a cutoff before expired executions went unnoticed](bug-o22-cutoff-before-expired-executions.md) |
 | O23 | [O23: an execution between a file's production and its plain import was ignored](bug-o23-execution-between-file-and-import.md) |
 | O24 | [a fill was dropped if the venue's clock was behind a cutoff](bug-o24-venue-clock-behind-cutoff.md) |
@@ -189,6 +193,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
+|  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |

@@ -36,4 +36,4 @@ The second loads only in an export, because other systems use that title for a r
 
 ## What remains
 
-A subtotal over several currencies whose label has no such word still passes, as does one of rows that are not adjacent.
+That let a subtotal over several currencies pass, and one of rows that are not adjacent. [Bug 230](../bugs/bug-230-total-row-as-cash.md#subtotals-of-rows-that-are-not-adjacent) has the later rule, and what it still misses.

@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * GridConfig#getMaxStaleness} behind the primary. Updates are retried until {@link
  * GridConfig#getUpdateTimeout} and take effect at most once.
  *
- * <p>Every wait ends at its timeout, or up to 1.2 s later if the member is blocked, and at an
- * interrupt, whose flag stays set. An update then ends as {@code NOT_APPLIED} if it can be
+ * <p>Every wait ends at its timeout, or up to 0.4 s later if the member is blocked, and at an
+ * interrupt, whose flag stays set. Those of {@link #join} and {@link #close} last while they make
+ * progress, and can end 1.2 s late. An update then ends as {@code NOT_APPLIED} if it can be
  * withdrawn and otherwise as {@code UNKNOWN}, a read as {@code UNAVAILABLE}, and a scan with a
  * {@link GridException}.
  *
@@ -230,10 +231,10 @@ public interface Grid extends AutoCloseable {
 
   /**
    * Lets the updates in flight finish, hands over this member's replicas, and leaves the cluster.
-   * Each of the two waits ends at the leave timeout, as does that for closing the files. Later
-   * updates end as {@code NOT_APPLIED}. A concurrent call, such as a shutdown hook's, waits for the
-   * first one. After an interrupt, the call returns and the member goes on closing; {@link
-   * #getTermination} tells when it has.
+   * Each of the two waits ends at the leave timeout, as does that for closing the files, but a
+   * handover continues while it makes progress. Later updates end as {@code NOT_APPLIED}. A
+   * concurrent call, such as a shutdown hook's, waits for the first one. After an interrupt, the
+   * call returns and the member goes on closing; {@link #getTermination} tells when it has.
    */
   @Override
   void close();

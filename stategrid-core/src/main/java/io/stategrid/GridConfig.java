@@ -264,8 +264,8 @@ public final class GridConfig {
   }
 
   /**
-   * Returns the limit of this member's rows in bytes, or null for the default: half of its share of
-   * the machine's memory, and at most 48 GiB.
+   * Returns the limit of this member's rows in bytes, or null for the default: its share of half
+   * the memory that the host's processes leave, and at most 48 GiB.
    */
   public @Nullable Long getMaxRowMemory() {
     return findValue(values, Setting.MAX_ROW_MEMORY);

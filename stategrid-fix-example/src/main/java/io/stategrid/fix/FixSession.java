@@ -25,6 +25,7 @@ final class FixSession extends IoFilterAdapter {
   final Object requestLock = new Object();
 
   private final AtomicInteger callbackCount = new AtomicInteger();
+  private final AtomicInteger disconnectionCount = new AtomicInteger();
   private volatile @Nullable Session session;
   private volatile int lastNumber;
   private volatile long arrivalTimeNs = System.nanoTime();
@@ -74,11 +75,27 @@ final class FixSession extends IoFilterAdapter {
 
   /** QuickFIX/J connects again by itself. */
   void closeConnection(String reason) {
+    runDisconnection(() -> {
+      try {
+        getSession().disconnect(reason, true);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    });
+  }
+
+  /** {@link #isDisconnecting} is true during {@code step}, which may wait for the grid. */
+  void runDisconnection(Runnable step) {
+    disconnectionCount.incrementAndGet();
     try {
-      getSession().disconnect(reason, true);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      step.run();
+    } finally {
+      disconnectionCount.decrementAndGet();
     }
+  }
+
+  boolean isDisconnecting() {
+    return disconnectionCount.get() > 0;
   }
 
   boolean isLoggedOn() {

@@ -10,9 +10,16 @@ final class HeartbeatMonitor {
   /** QuickFIX/J's default, in heartbeat intervals. */
   private static final double TIMEOUT_FACTOR = 2.4;
 
+  /** Twice the interval of the polls. The rest of a longer gap is a pause of this process. */
+  private static final long MAX_POLL_GAP_NS = 400_000_000;
+
   private final FixSession session;
   private final long intervalNs;
   private long heartbeatTimeNs = System.nanoTime();
+  private long pollTimeNs = heartbeatTimeNs;
+
+  /** The time since the newest message, less the pauses, in which one may wait in the socket. */
+  private long silenceNs;
 
   /** An {@code interval} of 0 disables the check. */
   HeartbeatMonitor(FixSession session, Duration interval) {
@@ -21,11 +28,16 @@ final class HeartbeatMonitor {
   }
 
   void pollHeartbeat() {
+    long nowNs = System.nanoTime();
+    silenceNs =
+        Math.min(
+            nowNs - session.getArrivalTimeNs(),
+            silenceNs + Math.min(nowNs - pollTimeNs, MAX_POLL_GAP_NS));
+    pollTimeNs = nowNs;
     if (intervalNs == 0 || !session.isLoggedOn()) {
       return;
     }
-    long nowNs = System.nanoTime();
-    if (nowNs - session.getArrivalTimeNs() > TIMEOUT_FACTOR * intervalNs) {
+    if (silenceNs > TIMEOUT_FACTOR * intervalNs) {
       session.closeConnection("the venue has sent no message within the heartbeat timeout");
     } else if (session.getCallbackDurationNs() > intervalNs
         && nowNs - heartbeatTimeNs > intervalNs / 2) {

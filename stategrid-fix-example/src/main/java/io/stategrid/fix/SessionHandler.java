@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quickfix.ApplicationAdapter;
+import quickfix.ApplicationExtended;
 import quickfix.Message;
 import quickfix.SessionID;
 import quickfix.field.MsgSeqNum;
@@ -16,7 +17,7 @@ import quickfix.field.Text;
  * Each session message waits for the earlier reports, so no Heartbeat or Logout confirms one that
  * is not saved.
  */
-final class SessionHandler extends ApplicationAdapter {
+final class SessionHandler extends ApplicationAdapter implements ApplicationExtended {
   private static final System.Logger LOGGER = System.getLogger(SessionHandler.class.getName());
 
   /** The text of QuickFIX/J's Logout, which is its only notice that the venue's numbers fell. */
@@ -87,9 +88,18 @@ final class SessionHandler extends ApplicationAdapter {
   public void onLogout(SessionID sessionId) {
     isLogoutScheduled = !session.isWithinSchedule() && hasVenueLoggedOut;
     if (!isLogoutScheduled) {
-      books.suspendAllBooks("the session is disconnected");
+      session.runDisconnection(() -> books.suspendAllBooks("the session is disconnected"));
     }
   }
+
+  /** After {@link #onLogout}, QuickFIX/J clears the logon state, also that of a new connection. */
+  @Override
+  public boolean canLogon(SessionID sessionId) {
+    return !session.isDisconnecting();
+  }
+
+  @Override
+  public void onBeforeSessionReset(SessionID sessionId) {}
 
   @Override
   public void fromApp(Message message, SessionID sessionId) {

@@ -180,6 +180,22 @@ class GatewayKillTest extends VenueModelFixture {
   }
 
   @Test
+  void pauseBeyondHeartbeatTimeoutKeepsSessionOfVenueThatSends() throws Exception {
+    startProcess("none", "HeartBtInt=2");
+    session.sendMessage("0", "");
+    signalGateway("STOP");
+    try {
+      Thread.sleep(5500);
+    } finally {
+      signalGateway("CONT");
+    }
+    // The delay stands for the gateway's reader, which its timer can overtake.
+    Thread.sleep(500);
+    session.awaitProcessing();
+    assertEquals(1, session.logonRequestCount);
+  }
+
+  @Test
   void haltsForUnlistedDropCopyThatPrecedesKillAndSequenceReset() throws Exception {
     String killEvent = REPORT_PROCESSOR + " UNKNOWN_TRADE";
     startProcess(killEvent);
@@ -220,15 +236,15 @@ class GatewayKillTest extends VenueModelFixture {
     assertTrue(getLimit().unreconciledOrderCount() > 0);
   }
 
-  private void startProcess(String blockingEvent) throws Exception {
-    launchProcess(blockingEvent);
+  private void startProcess(String blockingEvent, String... settings) throws Exception {
+    launchProcess(blockingEvent, settings);
     awaitReconciliation();
   }
 
-  private void launchProcess(String blockingEvent) throws IOException {
+  private void launchProcess(String blockingEvent, String... settings) throws IOException {
     process =
         TestProcesses.createJvm(
-                SuspendingGateway.class, gridFile, writeSettings(session), blockingEvent)
+                SuspendingGateway.class, gridFile, writeSettings(session, settings), blockingEvent)
             .start();
     // The gateway prints two lines for each update, and would block at a full pipe.
     BufferedReader output = process.inputReader();

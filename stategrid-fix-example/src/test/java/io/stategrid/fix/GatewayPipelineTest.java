@@ -18,8 +18,10 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,7 @@ class GatewayPipelineTest extends VenueModelFixture {
   private final AtomicInteger renewalCount = new AtomicInteger();
   private volatile CompletableFuture<Void> renewalGate = CompletableFuture.completedFuture(null);
   private volatile String heldProcessor = "";
+  private final Map<Object, Runnable> renewalsByBook = new ConcurrentHashMap<>();
 
   @Test
   void storesNoSequenceNumberOfUnsavedReport() throws Exception {
@@ -95,6 +98,7 @@ class GatewayPipelineTest extends VenueModelFixture {
   void keepsSessionAndCancelsWhileReportWaitsForGrid() throws Exception {
     startGateway(createHoldingMember(), "HeartBtInt=2");
     ModelOrder order = placeOrder("a", 100);
+    waitUntil(() -> renewalsByBook.size() == 2);
     heldProcessor = REPORT_PROCESSOR;
     model.fillOrder(order, 1, "");
     // These heartbeats outlast the timeout of 4.8 s, and the gateway's must continue.
@@ -102,6 +106,8 @@ class GatewayPipelineTest extends VenueModelFixture {
     for (int index = 0; index < 40 || countMessages("0") < firstCount + 6; index++) {
       assertTrue(session.isLoggedOn());
       session.sendMessage("0", "");
+      // The gateway renews no lease meanwhile, whose end is not the subject of this test.
+      renewalsByBook.values().forEach(Runnable::run);
       Thread.sleep(200);
     }
     assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
@@ -278,6 +284,9 @@ class GatewayPipelineTest extends VenueModelFixture {
                   && arguments[2].toString().contains("kind=RENEW")) {
                 renewalGate.join();
                 renewalCount.incrementAndGet();
+                var source = (Processor<Object, ?>) arguments[0];
+                renewalsByBook.put(
+                    arguments[1], () -> grid.update(source, (Long) arguments[1], arguments[2]));
               }
               if (!method.getName().equals("updateAsync")
                   || !((Processor<?, ?>) arguments[0]).getName().matches(heldProcessor)) {

@@ -16,10 +16,12 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +147,31 @@ class GatewaySuspensionTest extends VenueModelFixture {
     synchronized (session) { // The venue's thread needs this lock for each answer.
       waitUntil(() -> getLimit().unreconciledOrderCount() > 0);
     }
+    assertTrading(0, 0);
+  }
+
+  @Test
+  void logsOnOnceAfterDisconnectionThatWaitsForGrid() throws Exception {
+    CompletableFuture<Void> gridReturn = new CompletableFuture<>();
+    UpdateInterceptor interceptor =
+        (_, update) -> {
+          if (Stream.of(Thread.currentThread().getStackTrace())
+              .anyMatch(frame -> frame.getMethodName().equals("onLogout"))) {
+            gridReturn.join();
+          }
+          return update.call();
+        };
+    startGateway(interceptor.createMember(grid), "HeartBtInt=2");
+    try {
+      synchronized (session) {
+        waitUntil(() -> gridReturn.getNumberOfDependents() > 0);
+      }
+      Thread.sleep(4000); // Several times ReconnectInterval
+      assertEquals(1, session.logonRequestCount);
+    } finally {
+      gridReturn.complete(null);
+    }
+    waitUntil(() -> session.logonRequestCount > 1);
     assertTrading(0, 0);
   }
 

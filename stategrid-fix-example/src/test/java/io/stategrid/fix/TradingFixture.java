@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
+import io.stategrid.ReadResult;
+import io.stategrid.ReadStatus;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.MarkArguments;
@@ -76,8 +78,8 @@ abstract class TradingFixture {
   }
 
   long getQuantity(long instrument) {
-    Position position = grid.get(Position.TABLE, book, instrument).value();
-    return position == null ? 0 : position.quantity();
+    ReadResult<Position> position = grid.get(Position.TABLE, book, instrument);
+    return position.status() == ReadStatus.ABSENT ? 0 : position.getValueOrThrow().quantity();
   }
 
   long getReservedQuantity() {
@@ -97,6 +99,12 @@ abstract class TradingFixture {
     assertEquals(
         Outcome.APPLIED,
         grid.update(RiskModel.CREATE_BOOK, newBook, new AmountArguments(1000 * PRICE)).outcome());
-    grid.update(RiskModel.MARK, newBook, new MarkArguments(INSTRUMENT, PRICE, 0));
+    // A mark has a low priority, so a backlog of the concurrent tests can refuse it.
+    MarkArguments mark = new MarkArguments(INSTRUMENT, PRICE, 0);
+    Outcome outcome;
+    do {
+      outcome = grid.update(RiskModel.MARK, newBook, mark).outcome();
+    } while (outcome == Outcome.NOT_APPLIED);
+    assertEquals(Outcome.APPLIED, outcome);
   }
 }

@@ -9,7 +9,8 @@ import io.stategrid.Table;
 /**
  * The market value of a book. The row key is {@link #KEY}.
  *
- * @param exposure the sum of quantity times mark price over the book's positions
+ * @param exposure the sum of the book's positions, each as quantity times mark price, multiplier
+ *     and FX rate
  * @param sequence the book's update counter at this row's last write
  * @param checksum {@link RiskModel#computeChecksum} of {@code exposure}, 0 and {@code sequence}
  * @param untraded whether the book is known to have had no fill, trade or bust

@@ -50,7 +50,7 @@ final class ImportProcessor {
     }
     result.set(
         new ImportStep.Result(
-            hasClaim, false, false, row.get().complete(), false, 0, false, false));
+            hasClaim, false, false, row.get().complete(), false, 0, false, false, false, 0, 0));
   }
 
   private static ImportStep.Result claimName(

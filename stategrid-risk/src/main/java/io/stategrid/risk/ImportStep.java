@@ -21,18 +21,6 @@ public record ImportStep(
     long cutoffMs,
     long startTimeMs) {
 
-  /** Creates a step without a cutoff and a start time. */
-  public ImportStep(
-      Kind kind,
-      String name,
-      long runId,
-      long positionCount,
-      long fileDigest,
-      long positionDigest,
-      long limitDigest) {
-    this(kind, name, runId, positionCount, fileDigest, positionDigest, limitDigest, 0, 0);
-  }
-
   /** The steps, in their order. */
   public enum Kind {
     /** Takes the name from any other run, and makes it incomplete unless this file completed it. */
@@ -76,59 +64,21 @@ public record ImportStep(
       boolean hasOtherBooks,
       boolean hasNewCutoff,
       long cutoffMs,
-      long startTimeMs) {
-    /** Creates a result without a cutoff and a start time. */
-    public Result(
-        boolean hasClaim,
-        boolean hasCompletedBefore,
-        boolean hasNewLimits,
-        boolean isComplete,
-        boolean isResumed,
-        int elapsedSeconds,
-        boolean hadEarlierRun,
-        boolean hasOtherBooks) {
-      this(
-          hasClaim,
-          hasCompletedBefore,
-          hasNewLimits,
-          isComplete,
-          isResumed,
-          elapsedSeconds,
-          hadEarlierRun,
-          hasOtherBooks,
-          false,
-          0,
-          0);
-    }
-  }
+      long startTimeMs) {}
 
   ImportStep withLimitDigest(long digest) {
-    return new ImportStep(
-        kind,
-        name,
-        runId,
-        positionCount,
-        fileDigest,
-        positionDigest,
-        digest,
-        cutoffMs,
-        startTimeMs);
+    return copyStep(kind, digest, cutoffMs, startTimeMs);
   }
 
   ImportStep withTimes(long newCutoffMs, long newStartTimeMs) {
-    return new ImportStep(
-        kind,
-        name,
-        runId,
-        positionCount,
-        fileDigest,
-        positionDigest,
-        limitDigest,
-        newCutoffMs,
-        newStartTimeMs);
+    return copyStep(kind, limitDigest, newCutoffMs, newStartTimeMs);
   }
 
   public ImportStep withKind(Kind newKind) {
+    return copyStep(newKind, limitDigest, cutoffMs, startTimeMs);
+  }
+
+  private ImportStep copyStep(Kind newKind, long digest, long newCutoffMs, long newStartTimeMs) {
     return new ImportStep(
         newKind,
         name,
@@ -136,8 +86,8 @@ public record ImportStep(
         positionCount,
         fileDigest,
         positionDigest,
-        limitDigest,
-        cutoffMs,
-        startTimeMs);
+        digest,
+        newCutoffMs,
+        newStartTimeMs);
   }
 }

@@ -9,7 +9,8 @@ import io.stategrid.Schema;
  * The state of a book after an update. Unless the status is {@code APPLIED}, it is unchanged.
  *
  * @param status whether the update applied, or why not
- * @param sequence the book's update counter, which each applied update increments
+ * @param sequence the book's update counter, which each change of a position, an order or the limit
+ *     row increments, except a load
  * @param quantity the position's quantity; 0 if the update changes no position
  * @param markPrice the position's mark price; 0 if the update changes no position
  * @param exposure the book's exposure

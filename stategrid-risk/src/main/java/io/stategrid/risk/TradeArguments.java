@@ -12,8 +12,7 @@ import java.math.BigDecimal;
  *
  * @param instrument the position's row key
  * @param quantity positive if bought, negative if sold
- * @param price the fixed-point price, which becomes the mark price of a position without a valid
- *     tick
+ * @param price the fixed-point price, which values a position that has never had a mark
  * @param executionId unique within the book for one instrument and side
  * @param orderId the order whose reservation is reduced; may be empty
  * @param timeMs the Unix time of the trade, which is compared with an import's cutoff; 0 for now

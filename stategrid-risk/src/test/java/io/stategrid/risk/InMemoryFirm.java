@@ -12,26 +12,6 @@ import java.util.List;
  * stategrid limits} shows. Each book's own limit admits the orders, and {@link #LOW_LIMIT} none.
  */
 final class InMemoryFirm {
-  /** No copy lags, so a wait only advances its time. */
-  private static final class ManualTimer implements Timer {
-    private long timeNs;
-
-    @Override
-    public long getTimeNs() {
-      return timeNs;
-    }
-
-    @Override
-    public void parkThread(long durationNs) {
-      timeNs += durationNs;
-    }
-
-    @Override
-    public void scheduleTask(long delayNs, Runnable task) {
-      throw new AssertionError("no order meets a fault");
-    }
-  }
-
   static final RiskScope DESK = RiskScope.ofDesk(1);
   static final RiskScope OTHER_DESK = RiskScope.ofDesk(2);
   static final long LOW_LIMIT = 5;

@@ -14,6 +14,8 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A book that holds a future in euros with a multiplier of 25. */
 class InstrumentTermsTest extends BookFixture {
@@ -89,6 +91,17 @@ class InstrumentTermsTest extends BookFixture {
     applyRate(olderRate);
     assertEquals(270_000_0000L, getExposure());
     assertOpenAmounts(540_000_0001L, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O45: the call equals that of an order for 0.01.",
+      withExceptions = AssertionFailedError.class)
+  void refusesOrderFor100WhoseCallerOmitsDecimalPlaces() {
+    registry.addInstrument(BOOK, future);
+    markFuture("18000");
+    OrderArguments order = new OrderArguments(future.id(), 100, 18_000_0000_0000L, "a", true);
+    assertEquals(RiskStatus.LIMIT_EXCEEDED, updateBook(RiskModel.RESERVE_ORDER, order));
   }
 
   @Test

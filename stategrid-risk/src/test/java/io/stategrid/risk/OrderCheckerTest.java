@@ -24,26 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The blocking checks on a running cluster. */
 class OrderCheckerTest extends FirmFixture {
-  /** Its time advances only in waits. */
-  private static final class ManualTimer implements Timer {
-    private long timeNs;
-
-    @Override
-    public long getTimeNs() {
-      return timeNs;
-    }
-
-    @Override
-    public void parkThread(long durationNs) {
-      timeNs += durationNs;
-    }
-
-    @Override
-    public void scheduleTask(long delayNs, Runnable task) {
-      throw new AssertionError("no call has failed");
-    }
-  }
-
   @Test
   void refusesAndReleasesOrderPastLimitOfDeskOrFirm() {
     createHierarchy();

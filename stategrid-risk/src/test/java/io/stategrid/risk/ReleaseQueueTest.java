@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** The releases of orders whose reservation has failed, with one background task at a time. */
 @Timeout(60)
-class ReleaseQueueTest implements Timer {
+class ReleaseQueueTest {
   private static final long BOOK = 3;
   private static final long OUTAGE_END_NS = 10_000_000_000L;
 
@@ -24,7 +24,7 @@ class ReleaseQueueTest implements Timer {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private Outcome reservationOutcome = Outcome.UNKNOWN;
   private int failedReleaseCount;
-  private long timeNs;
+  private final ManualTimer timer = new ManualTimer(tasks::add);
 
   @Test
   void definiteFailureNeedsNoRelease() {
@@ -59,21 +59,6 @@ class ReleaseQueueTest implements Timer {
     assertEquals(0, getReservedAmount());
   }
 
-  @Override
-  public long getTimeNs() {
-    return timeNs;
-  }
-
-  @Override
-  public void parkThread(long durationNs) {
-    timeNs += durationNs;
-  }
-
-  @Override
-  public void scheduleTask(long delayNs, Runnable task) {
-    tasks.add(task);
-  }
-
   private long getReservedAmount() {
     return firm.controls.getUsage(RiskScope.ofBook(BOOK)).worstCases().longAmount();
   }
@@ -91,7 +76,7 @@ class ReleaseQueueTest implements Timer {
                 new Class<?>[] {Grid.class},
                 (_, method, arguments) -> {
                   Object processor = method.getName().equals("update") ? arguments[0] : null;
-                  if (processor == CheckedOrders.RELEASE && timeNs < OUTAGE_END_NS) {
+                  if (processor == CheckedOrders.RELEASE && timer.getTimeNs() < OUTAGE_END_NS) {
                     failedReleaseCount++;
                     return new UpdateResult<>(Outcome.NOT_APPLIED, null, 0, null);
                   }
@@ -100,6 +85,6 @@ class ReleaseQueueTest implements Timer {
                       ? new UpdateResult<>(reservationOutcome, null, 0, null)
                       : result;
                 });
-    return new OrderChecker(grid, this, 1);
+    return new OrderChecker(grid, timer, 1);
   }
 }

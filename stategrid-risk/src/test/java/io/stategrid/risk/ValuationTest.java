@@ -116,7 +116,7 @@ class ValuationTest extends BookFixture {
 
   @Test
   void resumedImportKeepsTickThatFollowedItsFirstRun() {
-    ImportStep step = new ImportStep(ImportStep.Kind.CLAIM, "D", 1, 1, 3, 5, 0);
+    ImportStep step = new ImportStep(ImportStep.Kind.CLAIM, "D", 1, 1, 3, 5, 0, 0, 0);
     book.update(RiskModel.ADVANCE_IMPORT, step);
     book.update(RiskModel.ADVANCE_IMPORT, step.withKind(ImportStep.Kind.CONFIRM_FILE));
     applyMark(25, 1);

@@ -69,7 +69,7 @@ final class HoldingReader {
     valueTitles = layout.getTitles(Column.MARKET_VALUE);
     isMultiplierMapped = format.isMapped(Column.MULTIPLIER);
     isExport = layout.hasColumn(Column.PRICE_DECIMAL_PLACES);
-    subtotalCheck = new SubtotalCheck(fields, layout.hasColumn(Column.MARK_PRICE));
+    subtotalCheck = new SubtotalCheck(layout, fields, known);
   }
 
   SubtotalCheck getSubtotalCheck() {

@@ -48,8 +48,15 @@ public final class PositionFormat extends CsvFormat {
       names = "--derive-prices",
       description =
           "A price that is missing or contradicts the market value becomes that value divided by"
-              + " quantity and multiplier. A market value without a quantity is cash.")
+              + " quantity and multiplier. A market value without a quantity is cash, if its row or"
+              + " a control total shows that.")
   boolean derivesPrices;
+
+  @Option(
+      names = "--total-exposure",
+      paramLabel = "AMOUNT",
+      description = "The expected sum of the values of all positions.")
+  @Nullable BigDecimal totalExposure;
 
   @Option(
       names = "--price-decimal-places",
@@ -62,4 +69,9 @@ public final class PositionFormat extends CsvFormat {
       paramLabel = "N",
       description = "Of new named instruments, 0 to 8 (default: ${DEFAULT-VALUE}).")
   int quantityDecimalPlaces = RiskModel.DECIMAL_PLACES;
+
+  /** The caller compares it with the file's. */
+  public @Nullable BigDecimal getTotalExposure() {
+    return totalExposure;
+  }
 }

@@ -39,6 +39,7 @@ public final class PositionReader {
   private final HoldingReader holdings;
   private final @Nullable Long onlyBook;
   private final boolean isExport;
+  private final boolean hasTotalExposure;
   private final Map<String, BookEntry> booksByText = new HashMap<>();
   private final List<Column> stateColumns;
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ public final class PositionReader {
         new HoldingReader(layout, format, fields, positionCheck, rowCurrencies, known, names);
     totalsCheck = new TotalsCheck(layout, fields);
     isExport = layout.hasColumn(Column.FILE_QUANTITY) && layout.hasColumn(Column.ROW_COUNT);
+    hasTotalExposure = format.getTotalExposure() != null;
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {
       throw new IllegalArgumentException(
@@ -138,7 +140,7 @@ public final class PositionReader {
     books.values().forEach(this::checkStateHasLimit);
     holdings.checkOptions();
     rowCurrencies.checkRates();
-    holdings.getSubtotalCheck().checkRows(errors);
+    holdings.getSubtotalCheck().checkRows(errors, hasTotalExposure || totalsCheck.hasTotalValue());
     // A file with ids alone sets no base currency, as none is needed to value it.
     names.setCurrencies(
         names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());

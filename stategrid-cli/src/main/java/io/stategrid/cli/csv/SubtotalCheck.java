@@ -4,15 +4,19 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Refuses the totals among the rows with a market value but no quantity or price, which {@code
- * --derive-prices} would load as positions. A total has a label, or is the sum of adjacent rows.
+ * --derive-prices} would load as positions. A total has a label, or is the sum of adjacent rows. No
+ * sum shows that of rows which are apart, so a row without a quantity needs evidence of being cash.
  */
 final class SubtotalCheck {
   /** The number and the sums of the first rows of a book or the file. */
@@ -50,10 +54,23 @@ final class SubtotalCheck {
               + " assets?|net liquidation|(?:account|portfolio) value)\\b");
   private static final Pattern CASH_LABEL = Pattern.compile("(?i)\\bcash\\b");
 
+  private static final Pattern CASH_DESCRIPTION =
+      Pattern.compile(
+          "(?i)\\b(?:cash|money market|other assets|liabilities|receivables?|payables?|pending"
+              + " activity|liquidit\\w*|kasse)\\b");
+
+  private static final Set<String> CURRENCY_CODES =
+      Currency.availableCurrencies().map(Currency::getCurrencyCode).collect(Collectors.toSet());
+
   private final FieldReader fields;
+  private final boolean hasCurrencyColumn;
+  private final KnownNames known;
   private final boolean hasPriceColumn;
   private final Map<Long, BookSums> sumsByBook = new HashMap<>();
   private final List<Candidate> candidates = new ArrayList<>();
+
+  /** The rows without a quantity that only a control total can show to be cash. */
+  private final List<CsvRecord> unexplainedRows = new ArrayList<>();
 
   /** The file's rows before the first of each book. */
   private final TreeMap<BigDecimal, Prefix> bookStartsByValue = new TreeMap<>();
@@ -63,9 +80,11 @@ final class SubtotalCheck {
   /** The coarsest last digit of any value. */
   private BigDecimal maxUlp = BigDecimal.ZERO;
 
-  SubtotalCheck(FieldReader fields, boolean hasPriceColumn) {
+  SubtotalCheck(CsvLayout layout, FieldReader fields, KnownNames known) {
     this.fields = fields;
-    this.hasPriceColumn = hasPriceColumn;
+    this.known = known;
+    hasPriceColumn = layout.hasColumn(Column.MARK_PRICE);
+    hasCurrencyColumn = layout.hasColumn(Column.CURRENCY);
   }
 
   /** Throws an {@link IllegalArgumentException} if this row, or one above it, is a total. */
@@ -99,13 +118,30 @@ final class SubtotalCheck {
     }
   }
 
-  /** Adds an error for a row with the sum of all other rows. */
-  void checkRows(FileErrors errors) {
+  /**
+   * Adds an error for a row with the sum of all other rows, and for each that may not be cash.
+   *
+   * @param hasControlTotal whether the sum of the values is compared with a declared one
+   */
+  void checkRows(FileErrors errors, boolean hasControlTotal) {
     for (Candidate row : candidates) {
       if (isSum(row, Prefix.EMPTY.addRow(BigDecimal.ZERO, row.value()), filePrefix)) {
         errors.addError(
             row.record(), createError(row.record(), "has the sum of the other rows").getMessage());
+        return;
       }
+    }
+    for (CsvRecord row : hasControlTotal ? List.<CsvRecord>of() : unexplainedRows) {
+      errors.addError(
+          row,
+          fields
+              .createError(
+                  row,
+                  Column.INSTRUMENT,
+                  "has no quantity and is not described as cash, so it may be a subtotal. Remove"
+                      + " its row; if it is cash, pass --total-exposure once, or give it a quantity"
+                      + " and a price")
+              .getMessage());
     }
   }
 
@@ -139,6 +175,17 @@ final class SubtotalCheck {
     Prefix prefix = sums.prefix.addRow(quantity, value);
     sums.headingsByValue.putIfAbsent(prefix.value().add(value), new Heading(row, prefix));
     candidates.add(row);
+    if (lacksQuantity && !isKnownAsCash(record)) {
+      unexplainedRows.add(record);
+    }
+  }
+
+  /** Beside a column of currencies, a currency's code may be the label of its subtotal. */
+  private boolean isKnownAsCash(CsvRecord record) {
+    String name = fields.readText(record, Column.INSTRUMENT);
+    return known.instrumentsByName().containsKey(name)
+        || (!hasCurrencyColumn && CURRENCY_CODES.contains(name))
+        || record.getFields().stream().anyMatch(CASH_DESCRIPTION.asPredicate());
   }
 
   private void checkRowsAbove(Candidate row, Collection<Prefix> starts, Prefix end) {

@@ -41,6 +41,13 @@ final class TotalsCheck {
     return totalRow != null;
   }
 
+  /** Returns whether a total row declares the sum of the market values. */
+  boolean hasTotalValue() {
+    CsvRecord row = totalRow;
+    return row != null
+        && layout.getTitles(Column.MARKET_VALUE).stream().anyMatch(title -> hasFigure(row, title));
+  }
+
   /** Keeps {@code record} and returns true if it is the total row. */
   boolean acceptTotalRow(CsvRecord record) {
     if (!isTotalRow(record)) {

@@ -91,7 +91,7 @@ public final class AuditCommand extends ClusterCommand {
             registeredId == archive.getId()
                 || grid.compareAndSetClusterValue(
                     ARCHIVE_ID_NAME, isReplacement ? registeredId : 0, archive.getId()));
-        return archiveRecords(output);
+        return archiveRecords(connection, output);
       }
     }
   }
@@ -104,7 +104,8 @@ public final class AuditCommand extends ClusterCommand {
     }
   }
 
-  private int archiveRecords(PrintWriter output) throws IOException, InterruptedException {
+  private int archiveRecords(ClusterConnection connection, PrintWriter output)
+      throws IOException, InterruptedException {
     output.println("Archiving to " + directory);
     while (true) {
       Set<Integer> previousIds = Set.copyOf(failedPartitionIds);
@@ -115,6 +116,9 @@ public final class AuditCommand extends ClusterCommand {
       do {
         routingKeys = archiveRound(routingKeys, output);
       } while (!routingKeys.isEmpty() && (isOnce || System.nanoTime() < deadlineNs));
+      if (connection.isClosing()) {
+        return EXIT_NEGATIVE; // The process exits with the signal's code.
+      }
       if (!previousIds.containsAll(failedPartitionIds)) {
         output.println(
             "The records in partitionIds="

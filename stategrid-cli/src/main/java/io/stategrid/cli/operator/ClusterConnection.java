@@ -64,6 +64,7 @@ final class ClusterConnection implements AutoCloseable {
   private final SeedConnection seedConnection;
   private final Thread shutdownHook = new Thread(this::releaseResources);
   private volatile @Nullable EmbeddedGrid member;
+  private volatile boolean isClosing;
   private @Nullable Transport transport;
   private CommandAddress memberAddress;
   private Duration maxReadSkew = Duration.ZERO;
@@ -299,7 +300,13 @@ final class ClusterConnection implements AutoCloseable {
     }
   }
 
+  /** Returns whether a signal or {@link #close} is ending the member, so that its calls fail. */
+  boolean isClosing() {
+    return isClosing;
+  }
+
   private synchronized void releaseResources() {
+    isClosing = true;
     try {
       closeMember();
     } finally {

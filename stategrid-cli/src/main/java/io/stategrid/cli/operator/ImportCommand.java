@@ -125,12 +125,6 @@ public final class ImportCommand extends ClusterCommand {
   @Nullable BigDecimal totalQuantity;
 
   @Option(
-      names = "--total-exposure",
-      paramLabel = "AMOUNT",
-      description = "The expected sum of the values of all positions.")
-  @Nullable BigDecimal totalExposure;
-
-  @Option(
       names = "--total-limit",
       paramLabel = "AMOUNT",
       description = "The expected sum of the books' limits.")
@@ -208,7 +202,7 @@ public final class ImportCommand extends ClusterCommand {
     ControlTotals totals = file.totals();
     ControlTotals.checkTotal("--row-count", csv.rowCount, BigDecimal.valueOf(file.rowCount()));
     ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
-    ControlTotals.checkTotal("--total-exposure", totalExposure, totals.exposure());
+    ControlTotals.checkTotal("--total-exposure", format.getTotalExposure(), totals.exposure());
     ControlTotals.checkTotal("--total-limit", totalLimit, totals.limit());
     isPartial |= !file.hasPositionColumns();
     if (omittedBooks == OmittedBooks.FLATTEN && (isPartial || !isOverwriteRequested)) {

@@ -14,6 +14,7 @@ import io.stategrid.risk.RiskModel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -37,8 +38,10 @@ public final class MemberCommand implements Callable<Integer> {
 
   @Option(
       names = "--metrics-address",
-      paramLabel = "HOST:PORT",
-      description = "Serves /metrics to Prometheus at this TCP address, without authentication.")
+      paramLabel = "[HOST:]PORT",
+      description =
+          "Serves /metrics to Prometheus at this TCP address, without authentication. HOST"
+              + " is 127.0.0.1 by default.")
   @Nullable String metricsAddress;
 
   @Option(
@@ -106,9 +109,7 @@ public final class MemberCommand implements Callable<Integer> {
     }
     try {
       return new AccessPolicy(
-          SettingParser.parseAddress(
-              "--http-address",
-              httpAddress.matches("\\d+") ? "127.0.0.1:" + httpAddress : httpAddress),
+          parseTcpAddress("--http-address", httpAddress),
           httpTokenFile == null ? null : Files.readString(httpTokenFile).strip());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read --http-token-file", e);
@@ -124,8 +125,11 @@ public final class MemberCommand implements Callable<Integer> {
   private @Nullable MetricsEndpoint openMetricsEndpoint(Grid grid) {
     return metricsAddress == null
         ? null
-        : new MetricsEndpoint(
-            grid, SettingParser.parseAddress("--metrics-address", metricsAddress));
+        : new MetricsEndpoint(grid, parseTcpAddress("--metrics-address", metricsAddress));
+  }
+
+  private static InetSocketAddress parseTcpAddress(String option, String text) {
+    return SettingParser.parseAddress(option, text.matches("\\d+") ? "127.0.0.1:" + text : text);
   }
 
   private static void awaitReady(EmbeddedGrid grid, PrintWriter output) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import picocli.CommandLine;
 
 /**
@@ -54,6 +56,8 @@ class RealFileTest {
           @,Ccy,Type,MV;1,CORN,10,450.25,USd,Future,225125|--base-currency=USD;--derive-multipliers;--derive-prices|1 CORN 10 450.2500 225125.0000
           @,Ccy,Point Value,MV;1,CORN,10,450.25,USd,50,225125|--base-currency=USD|1 CORN 10 450.2500 225125.0000
           @,MV,Type;1,CALL,1,0.01,1,OPT;2,CALL,1,2,200,OPT|--derive-multipliers|1 CALL 1 0.0100 1.0000;2 CALL 1 2.0000 200.0000
+          @,MV,Description;1,X,4,200,800,;1,SPAXX,,,70,Held in money market;1,USD,,,3,|--derive-prices|1 X 4 200.0000 800.0000;1 SPAXX 70 1.0000 70.0000;1 USD 3 1.0000 3.0000
+          @,MV;1,X,4,200,800;1,Sweep,,,7;Total,,,,807|--derive-prices|1 X 4 200.0000 800.0000;1 Sweep 7 1.0000 7.0000
           Symbol,Qty,Price,MV;A,100,80,8000;Cash,--,--,8000;Account Total,--,--,16000|--book=F;--column=instrument=1;--dash-is-zero;--derive-prices|F A 100 80.0000 8000.0000;F Cash 8000 1.0000 8000.0000
           book,instrument,qty,MV;1,A,1,10;1,B,2,20;1,C,6,30;1,Total Market Fund,1,5|--derive-prices|1 A 1 10.0000 10.0000;1 B 2 10.0000 20.0000;1 C 6 5.0000 30.0000;1 Total Market Fund 1 5.0000 5.0000
           @,Ccy;1,A,10,¥10,CNH;1,B,1,2,USDT|--base-currency=USD;--fx-rate=cnh=0.14;--fx-rate=USDT=0.99|1 A 10 10.0000 14.0000;1 B 1 2.0000 1.9800
@@ -116,6 +120,10 @@ class RealFileTest {
           book,instrument,qty,MV;1,A,1,10;1,B,2,50;1,Equities,3,60|--derive-prices|has the sum of the rows above it
           book,instrument,qty,MV;1,Total Equities,9,60;1,A,1,10;1,B,2,50|--derive-prices|has the sum of the rows below it
           @,MV;All,Holdings,,,30;1,A,1,10,10;2,B,2,10,20|--derive-prices|has the sum of the other rows
+          @,MV;1,A,100,10,1000;1,B,70,1,70;1,C,200,10,2000;1,Equities,,,3000|--derive-prices|may be a subtotal
+          @,MV;1,A,100,10,1000;1,B,70,1,70;1,C,200,10,2000;1,Equities,,,3000;Total,,370,,|--derive-prices|may be a subtotal
+          @,Ccy,MV;1,A,100,10,EUR,1000;1,B,1,20,USD,20;1,Europe,,,USD,1120|--derive-prices;--base-currency=USD;--fx-rate=EUR=1.1|may be a subtotal
+          @,Ccy,MV;1,A,1,10,USD,10;1,B,1,7,EUR,7;1,C,1,20,USD,20;1,USD,,,USD,30|--derive-prices;--base-currency=USD;--fx-rate=EUR=1.1|may be a subtotal
           @;1,7,1.5E+03,2||has an exponent
           @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
@@ -144,6 +152,25 @@ class RealFileTest {
     String message =
         assertThrows(IllegalArgumentException.class, () -> readText(text, options)).getMessage();
     assertTrue(message.contains(expected), message);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O40: the rest equals a complete file.",
+      withExceptions = AssertionFailedError.class)
+  void refusesFileWithoutTotalsThatLacksItsLastRow() {
+    String text = "@;1,7,100,10;1,8,-20,99";
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> readText(text.substring(0, text.lastIndexOf(';')), null));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O40: the file equals one in units.",
+      withExceptions = AssertionFailedError.class)
+  void refusesLimitInThousandsThatFileDoesNotState() {
+    assertThrows(IllegalArgumentException.class, () -> readText("@,limit;1,7,100,10,5000", null));
   }
 
   @Test

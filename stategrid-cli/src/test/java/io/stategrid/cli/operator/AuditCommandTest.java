@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
+import io.stategrid.cli.Main;
 import io.stategrid.cli.operator.OperatedCluster.Result;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.DecisionLog;
@@ -19,6 +20,7 @@ import io.stategrid.risk.RiskControls;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskScope;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringReader;
@@ -67,6 +69,25 @@ class AuditCommandTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void signalReportsNoUnavailablePartition() throws Exception {
+    Process audit =
+        TestProcesses.createJvm(
+                Main.class,
+                "audit",
+                archive,
+                "--settings=" + archive.resolveSibling("settings.yaml"),
+                "--secret-file=" + cluster.secretFile)
+            .start();
+    try {
+      assertEquals("Archiving to " + archive, audit.inputReader().readLine());
+      audit.toHandle().destroy();
+      assertEquals("", audit.inputReader().readAllAsString());
+    } finally {
+      audit.destroyForcibly().waitFor();
+    }
   }
 
   @Test

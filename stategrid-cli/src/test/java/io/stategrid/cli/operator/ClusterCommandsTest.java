@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -132,8 +134,9 @@ class ClusterCommandsTest {
     assertEquals(Outcome.APPLIED, createBook().outcome());
   }
 
-  @Test
-  void runsMemberUntilClusterStops() throws InterruptedException, IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:", ""})
+  void runsMemberUntilClusterStops(String metricsHost) throws InterruptedException, IOException {
     int port = TestProcesses.findFreeAddresses(1).getFirst().getPort();
     int metricsPort = TestProcesses.findFreeAddresses(1).getFirst().getPort();
     CompletableFuture<Result> member =
@@ -141,7 +144,7 @@ class ClusterCommandsTest {
             () ->
                 cluster.runCommand(
                     "member",
-                    "--metrics-address=127.0.0.1:" + metricsPort,
+                    "--metrics-address=" + metricsHost + metricsPort,
                     "--set=host_name=host-3",
                     "--set=partition_count=8",
                     "--set=bind_address=127.0.0.1:" + port,

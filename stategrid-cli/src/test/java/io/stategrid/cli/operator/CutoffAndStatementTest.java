@@ -34,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** {@code import --as-of} and {@code reconcile} on a cluster that has yesterday's positions. */
 @Timeout(120)
@@ -143,6 +145,17 @@ final class CutoffAndStatementTest {
             "--partial",
             "--as-of=" + Instant.now())
         .assertMatches(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O21: the rows equal those of a fill before the cutoff, which the file includes.",
+      withExceptions = AssertionFailedError.class)
+  void addsUnloggedFillThatEqualsCorrectionInFile() throws IOException {
+    // The book had 100 at the cutoff, which the back office has corrected to 130. Then 30 filled.
+    storeBookWithUnloggedFill();
+    overwritePositions("2,7,130,10,", "--omitted-books=keep").assertMatches(0);
+    cluster.runCommand("get", 2, 7).assertMatches(0, "quantity=160 ");
   }
 
   @Test

@@ -264,6 +264,16 @@ final class NamedImportTest {
     cluster.runCommand("get", "B").assertMatches(0, "exposure: 687.5001");
   }
 
+  @Test
+  void cashWithoutDescriptionNeedsTotalOnlyUntilItsNameIsRegistered() throws IOException {
+    String text = "book,instrument,quantity,mark_price,value\nB,X,4,200,800\nB,Sweep,,,70\n";
+    runOnFile("import", text, "--derive-prices").assertMatches(2, "line 3", "--total-exposure");
+    runOnFile("import", text, "--derive-prices", "--total-exposure=800")
+        .assertMatches(2, "the rows give 870");
+    runOnFile("import", text, "--derive-prices", "--total-exposure=870").assertMatches(0);
+    runOnFile("import", text, "--derive-prices").assertMatches(0, "total exposure 870");
+  }
+
   private OperatedCluster.Result runOnFile(String command, String text, String... options)
       throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, command, ".csv"), text);

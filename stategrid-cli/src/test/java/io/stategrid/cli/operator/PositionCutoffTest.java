@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Which cutoff each import gives to a position, and what a refused one leaves. */
 @Timeout(120)
@@ -188,6 +190,17 @@ final class PositionCutoffTest {
         .runCommand("import", writeFile("1,7,300,10,"), "--name=D", "--overwrite", formatAsOf(1))
         .assertMatches(0);
     assertQuantities("7: quantity=300 ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O23: the file equals one that was produced after the trade, and includes it.",
+      withExceptions = AssertionFailedError.class)
+  void addsTradeBetweenProductionOfFileAndItsCopy() throws IOException {
+    Path file = writeFile("1,7,100,10,10000"); // The back office has produced it 2 hours ago.
+    cluster.runCommand("import", file).assertMatches(0);
+    bookTrade(7, 30, 60);
+    assertQuantities("7: quantity=130 ");
   }
 
   private void interruptImport(String cue, Path file, String... options) {

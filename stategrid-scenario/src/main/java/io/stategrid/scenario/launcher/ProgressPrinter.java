@@ -39,7 +39,7 @@ final class ProgressPrinter {
   void printHeader(long nowNs) {
     nextSecond = Math.max(0, nowNs / SECOND_NS) + 1;
     printRow(
-        "time", "updates/s", "failed", "reads/s", "local", "forwarded", "refused", "processes");
+        "time", "updates/s", "not acked", "reads/s", "local", "forwarded", "refused", "processes");
   }
 
   void addProgress(Progress added) {
@@ -105,7 +105,7 @@ final class ProgressPrinter {
   }
 
   private void printRow(Object... cells) {
-    output.printf("%7s %12s %8s %12s %9s %10s %9s %10s%n", cells);
+    output.printf("%7s %12s %9s %12s %9s %10s %9s %10s%n", cells);
     output.flush();
   }
 }

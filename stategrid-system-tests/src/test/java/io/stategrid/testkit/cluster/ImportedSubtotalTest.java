@@ -16,11 +16,22 @@ import org.opentest4j.AssertionFailedError;
 
 @Timeout(60)
 class ImportedSubtotalTest {
+  @TempDir Path directory;
+
+  @Test
+  void subtotalOfRowsThatAreNotAdjacentIsNoPosition() throws IOException {
+    assertSubtotalIsNoPosition("");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Rest of bug 230: a subtotal without a label, of rows that are apart, counts as cash",
+      value = "Rest of bug 230: with a quantity, the subtotal equals a position without a price.",
       withExceptions = AssertionFailedError.class)
-  void subtotalOfRowsThatAreNotAdjacentIsNoPosition(@TempDir Path directory) throws IOException {
+  void subtotalWithQuantityOfRowsThatAreNotAdjacentIsNoPosition() throws IOException {
+    assertSubtotalIsNoPosition("300");
+  }
+
+  private void assertSubtotalIsNoPosition(String quantity) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("positions.csv"),
@@ -29,8 +40,9 @@ class ImportedSubtotalTest {
             1,SHARE A,100,10,1000
             1,BOND B,70,1,70
             1,SHARE C,200,10,2000
-            1,Equities,,,3000
-            """);
+            1,Equities,%s,,3000
+            """
+                .formatted(quantity));
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     Main.createCommandLine()

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limit of the row memory, and memory that follows the live rows and results. */
 @SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
@@ -202,6 +203,23 @@ class RowMemoryTest {
       owner.getMemory().setResidentBytes(180 * MIB);
       grid.cluster.runFor(Duration.ofMillis(200));
       assertEquals(10 * MIB, getStatistic(owner, "row_memory_limit_bytes"), MIB);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 260: each member takes the cgroup's limit for its own.")
+  void membersOfOneCgroupShareHalfOfItsLimit() {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> processes = grid.getPrimary().getHost().getProcesses();
+      processes.forEach(process -> process.getMemory().setContainerBytes(200 * MIB));
+      grid.cluster.runFor(Duration.ofMillis(1500));
+
+      long limitBytes =
+          processes.stream()
+              .mapToLong(member -> getStatistic(member, "row_memory_limit_bytes"))
+              .sum();
+      assertTrue(limitBytes <= 101 * MIB, "limitBytes=" + limitBytes);
     }
   }
 

@@ -1,0 +1,109 @@
+package io.stategrid.internal.platform;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.libc.Libc;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A seccomp filter on one thread of the test stands in for the kernel's wait in MADV_COLLAPSE. */
+@Timeout(60)
+@EnabledOnOs(architectures = "amd64")
+@SuppressWarnings("restricted")
+final class BlockedCollapseTest {
+  private static final long SYS_POLL = 7;
+  private static final long SYS_MADVISE = 28;
+  private static final long SYS_PRCTL = 157;
+  private static final long SYS_SECCOMP = 317;
+  private static final long PR_SET_NO_NEW_PRIVS = 38;
+  private static final long SECCOMP_SET_MODE_FILTER = 1;
+  private static final long SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
+  private static final long POLLIN = 1;
+
+  /** Each is a struct sock_filter: the operand, the jumps if false and if true, and the code. */
+  private static final long[] FILTER = {
+    0x00000000_00_00_0020L, // Load the number of the system call.
+    SYS_MADVISE << 32 | 0x03_00_0015L,
+    0x00000020_00_00_0020L, // Load its third argument.
+    (long) AddressRange.MADV_COLLAPSE << 32 | 0x01_00_0015L,
+    0x7fc00000_00_00_0006L, // Wait until the listener is closed.
+    0x7fff0000_00_00_0006L // Allow it.
+  };
+
+  private static final MethodHandle SYSCALL =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+              Linker.Option.firstVariadicArg(1));
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 259: the collapse runs under the lock that the agent needs to grow its copy.",
+      withExceptions = TimeoutException.class)
+  void copyGrowsWhileAnotherThreadWaitsInCollapse(@TempDir Path directory) throws Exception {
+    FileHostMappings mappings = new FileHostMappings(directory, "cluster", "host");
+    try (Mapping mapping = mappings.createMapping(1, Capacities.STANDARD.memory());
+        Arena arena = Arena.ofConfined()) {
+      CompletableFuture<Long> listener = new CompletableFuture<>();
+      Thread populator =
+          Thread.ofPlatform()
+              .start(() -> {
+                listener.complete(installFilter());
+                mapping.populateHugePage(0);
+              });
+      CompletableFuture<Long> growth = CompletableFuture.completedFuture(0L);
+      try {
+        assumeTrue(listener.get() >= 0, "the kernel refuses the filter");
+        MemorySegment request = arena.allocateFrom(JAVA_LONG, POLLIN << 32 | listener.get());
+        assumeTrue(invokeSystemCall(SYS_POLL, request.address(), 1, 30_000) == 1, "no collapse");
+        growth =
+            CompletableFuture.supplyAsync(
+                () -> mapping.extendTo(2 * Mapping.HUGE_PAGE_LENGTH), Thread.ofPlatform()::start);
+        growth.get(2, TimeUnit.SECONDS);
+      } finally {
+        new Libc().closeDescriptor(listener.get().intValue());
+        populator.join();
+        growth.join();
+      }
+    }
+  }
+
+  /** Returns the descriptor of the calling thread's listener, or -1. */
+  private static long installFilter() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment program = arena.allocateFrom(JAVA_LONG, FILTER.length, 0);
+      program.setAtIndex(ADDRESS, 1, arena.allocateFrom(JAVA_LONG, FILTER));
+      invokeSystemCall(SYS_PRCTL, PR_SET_NO_NEW_PRIVS, 1, 0);
+      return invokeSystemCall(
+          SYS_SECCOMP,
+          SECCOMP_SET_MODE_FILTER,
+          SECCOMP_FILTER_FLAG_NEW_LISTENER,
+          program.address());
+    }
+  }
+
+  private static long invokeSystemCall(long number, long first, long second, long third) {
+    try {
+      return (long) SYSCALL.invokeExact(number, first, second, third, 0L, 0L);
+    } catch (Throwable error) {
+      throw new AssertionError(error);
+    }
+  }
+}

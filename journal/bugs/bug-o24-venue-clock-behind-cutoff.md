@@ -9,11 +9,11 @@
 **Fix.** The rule of [204](bug-204-trade-contradicts-order.md) books it if its order was granted after the cutoff. For any other order, the source keeps the lag that its last acknowledgement of a granted order has proved, less 1 s for whole seconds. A fill whose time plus that lag follows the import is booked.
 
 A source without such an acknowledgement, such as one with only other traders' orders, had no lag. The gateway now measures one at each statement: a reply follows its request, so a `SendingTime` before the request's time proves it.
-That may be another clock than the one of `TransactTime`, so a lag that would put a fill into the future is ignored. The time of a report's arrival was rejected as evidence, because it includes the delay.
+That may be another clock than the one of `TransactTime`, so a fill that only this lag puts after the import is booked and halts its book ([470](bug-470-reply-lag-doubles-fill.md)). A lag that would put a fill into the future is ignored. The time of a report's arrival was rejected as evidence, because it includes the delay.
 
 **Still open.** A fill during the import or within about 1 s after it; the trade processor's fill of an earlier order; and a venue whose `TransactTime` alone is behind, without a granted order. There the same report, at the same moment, could be a delayed one that the file includes, so no rule is right for both. Halting on each was rejected: every import beside trailing reports would need an operator. `booksFillOfOtherTraderIfOnlyItsTransactTimeIsBehind` is expected to fail.
 
-**Cost.** As in 204. A statement of a venue that is over 1 s behind has one more update for each book.
+**Cost.** As in 204. A statement has one more update for each book.
 
 **Test.** `TradeTimesTest.booksReportedFillAndItsBustIfVenueClockIsBehind`, `booksFillOfEarlierOrderIfAcknowledgementHasShownClockToBeBehind`, `booksFillOfOtherTraderIfReplyHasShownLagThatFitsIt`; `GatewayStatementTest.booksOtherTradersFillAfterImportIfVenueClockIsBehind`.
 On real processes with a venue 30 s behind, the position had been 100 for 900.

@@ -136,6 +136,7 @@ class GatewayStatementTest extends VenueModelFixture {
     model.fillOrder(order, 40, "60=" + SocketVenue.TIME_FORMAT.format(venueTime));
     awaitReconciliation();
     assertEquals(140, getQuantity(8));
+    assertTrue(getLimit().halted());
   }
 
   @Test

@@ -37,9 +37,11 @@ import io.stategrid.Table;
  * @param followsLoss whether no statement has begun since an accepted loss
  * @param memberId the member that has last renewed the lease, or 0
  * @param clockLagMs the least by which the venue's clock was behind at its last acknowledgement of
- *     a granted order, or at a later {@link Reconciler#recordVenueTime}
+ *     a granted order
  * @param lastTradeTimeMs the venue's time of its newest trade, or 0
  * @param lagNumber counts the writer's changes of {@link Reconciler#submitLag}; odd during a lag
+ * @param replyLagMs the lag of the last {@link Reconciler#recordVenueTime}, whose clock may not be
+ *     that of the executions
  */
 record BookSource(
     boolean suspended,
@@ -70,7 +72,8 @@ record BookSource(
     long memberId,
     long clockLagMs,
     long lastTradeTimeMs,
-    long lagNumber) {
+    long lagNumber,
+    long replyLagMs) {
   static final Table<BookSource> TABLE = Table.ofReplicasOnly("risk.sources", BookSource.class);
 
   private static final Schema<BookSource> SCHEMA = TABLE.getSchema();
@@ -106,4 +109,5 @@ record BookSource(
   static final LongField<BookSource> CLOCK_LAG_MS = SCHEMA.getLongField("clockLagMs");
   static final LongField<BookSource> LAST_TRADE_TIME_MS = SCHEMA.getLongField("lastTradeTimeMs");
   static final LongField<BookSource> LAG_NUMBER = SCHEMA.getLongField("lagNumber");
+  static final LongField<BookSource> REPLY_LAG_MS = SCHEMA.getLongField("replyLagMs");
 }

@@ -112,19 +112,16 @@ public final class Reconciler {
   }
 
   /**
-   * Tells the books if the venue's clock is behind, so that a fill after an import is not taken for
-   * one before its cutoff.
+   * Tells the books how far the venue's clock is behind. A fill that only this lag puts after an
+   * import is booked, and halts its book.
    *
    * @param requestTimeMs the wall time before a request was sent
    * @param venueTimeMs the venue's time in its reply
    */
   public void recordVenueTime(Collection<Long> books, long requestTimeMs, long venueTimeMs) {
-    long lagMs = TradeTimes.computeClockLagMs(requestTimeMs, venueTimeMs);
-    if (lagMs > 0) {
-      SourceStep step = new SourceStep(Kind.RECORD_CLOCK_LAG, source, writerId, 0, lagMs, "");
-      applyAll(
-          List.copyOf(books), book -> grid.updateAsync(model.getSourceProcessor(), book, step));
-    }
+    long lagMs = Math.max(0, TradeTimes.computeClockLagMs(requestTimeMs, venueTimeMs));
+    SourceStep step = new SourceStep(Kind.RECORD_CLOCK_LAG, source, writerId, 0, lagMs, "");
+    applyAll(List.copyOf(books), book -> grid.updateAsync(model.getSourceProcessor(), book, step));
   }
 
   /**

@@ -49,7 +49,7 @@ final class SourceProcessor {
         cause = cause.isEmpty() ? copies.suspendForOverdueCopies(context) : cause;
         return createState(context, source, RiskStatus.APPLIED, false, cause);
       }
-      case RECORD_CLOCK_LAG -> source.setLong(BookSource.CLOCK_LAG_MS, step.timeMs());
+      case RECORD_CLOCK_LAG -> source.setLong(BookSource.REPLY_LAG_MS, step.timeMs());
       case SUSPEND -> {
         source.setBoolean(HAS_ACTIVE_WRITER, false);
         BookSources.setWriter(source, step.writerId());

@@ -41,21 +41,31 @@ final class TradeTimes {
   /**
    * Returns a wall time that a source's trade does not precede, to be used as its grant's; or 0. A
    * venue whose clock is far behind also dates its position files by it, so only a file that was
-   * imported before the trade refutes its time.
+   * imported before the trade refutes its time. If only the lag of a reply does so, the file may
+   * include the trade, and the book halts.
    */
   static long selectGrantTimeMs(
       ProcessorContext context, Row<BookSource> source, OrderReport trade, long grantTimeMs) {
     ImportCutoff cutoff = ImportCutoff.getCutoff(context, trade.instrument());
-    long correctedMs = trade.timeMs() + source.getLong(BookSource.CLOCK_LAG_MS);
-    // A time in the future refutes the lag: it is outdated, or that of another clock of the venue.
-    long earliestMs =
-        Math.max(
-            grantTimeMs, correctedMs <= context.getWallTimeMs() ? correctedMs : trade.timeMs());
-    if (trade.timeMs() < cutoff.timeMs() && earliestMs >= cutoff.importTimeMs()) {
-      return earliestMs;
+    if (trade.timeMs() < cutoff.timeMs()) {
+      long earliestMs =
+          Math.max(grantTimeMs, addLag(context, trade, source.getLong(BookSource.CLOCK_LAG_MS)));
+      if (earliestMs >= cutoff.importTimeMs()) {
+        return earliestMs;
+      }
+      long assumedMs = addLag(context, trade, source.getLong(BookSource.REPLY_LAG_MS));
+      if (assumedMs >= cutoff.importTimeMs() && !trade.isSummary()) {
+        BookRows.haltBook(context);
+        return assumedMs;
+      }
     }
     long lagMs = grantTimeMs - trade.timeMs();
     return lagMs <= CLOCK_TOLERANCE_MS || lagMs > MAX_OFFSET_MS ? grantTimeMs : 0;
+  }
+
+  /** A time in the future refutes the lag: it is outdated, or that of another clock. */
+  private static long addLag(ProcessorContext context, OrderReport trade, long lagMs) {
+    return trade.timeMs() + (trade.timeMs() + lagMs <= context.getWallTimeMs() ? lagMs : 0);
   }
 
   /** Returns the latest time at which a trade can have happened. {@code grantTimeMs} may be 0. */

@@ -61,12 +61,15 @@ class TradeTimesTest extends BookFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"10000, 40", "0, 0", "30000, 0"})
-  void booksFillOfOtherTraderIfReplyHasShownLagThatFitsIt(long lagMs, long expectedQuantity) {
+  @CsvSource({"10000, 40, HALTED", "0, 0, APPLIED", "30000, 0, APPLIED"})
+  void booksFillOfOtherTraderIfReplyHasShownLagThatFitsIt(
+      long lagMs, long expectedQuantity, RiskStatus expectedStatus) {
+    reconciler.recordVenueTime(List.of(BOOK), cutoffMs, cutoffMs - 10_000); // The next replaces it.
     reconciler.recordVenueTime(List.of(BOOK), cutoffMs, cutoffMs - lagMs);
     reconcileBook();
     applyFillAfterImport();
     assertEquals(expectedQuantity, getQuantity(INSTRUMENT));
+    assertEquals(expectedStatus, checkBook());
   }
 
   @Test

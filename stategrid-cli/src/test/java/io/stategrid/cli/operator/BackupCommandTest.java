@@ -195,7 +195,8 @@ class BackupCommandTest {
   }
 
   private static RiskStatus reserveAmount(Grid grid) {
-    return Objects.requireNonNull(grid.update(RiskModel.RESERVE_FROM_COUNTER, 1, new AmountArguments(1)).value())
+    return Objects.requireNonNull(
+            grid.update(RiskModel.RESERVE_FROM_COUNTER, 1, new AmountArguments(1)).value())
         .status();
   }
 

@@ -253,6 +253,11 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     return election.isLeader();
   }
 
+  /** Returns whether this member is fit to write a copy and is no owner, but writes none. */
+  public boolean isSpare() {
+    return writer == null && Candidacy.isFirstChoice(candidacy.computePriority());
+  }
+
   /** Returns whether this member writes a copy that no process reads. It needs no wake-ups. */
   public boolean isStandby() {
     OwnCopy own = election.getOwnCopy();

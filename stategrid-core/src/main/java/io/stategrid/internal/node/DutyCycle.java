@@ -192,6 +192,14 @@ final class DutyCycle implements Schedule {
     return tickPolicy.isWide() && transport.isRelay() && !partitions.hasAssignment();
   }
 
+  /**
+   * A writer that relays is its host's busiest thread, and delays its owner's frames to all hosts.
+   * In a narrower cluster, the extra step through the ring would be a large part of the delay.
+   */
+  private boolean isDedicatedRelay() {
+    return tickPolicy.isWide() && wasReady && hostCopy.isSpare();
+  }
+
   private void runTickSteps() {
     if (!wasReady && readiness.getAsBoolean()) {
       wasReady = true;
@@ -201,7 +209,7 @@ final class DutyCycle implements Schedule {
     rowMemoryMonitor.doWork();
     hostCopy.setMemoryFull(rowMemoryMonitor.isProcessFull());
     runner.getQuarantine().doWork();
-    transport.setRelayRequired(hostCopy.isHostWriter());
+    transport.setRelayRoles(hostCopy.isHostWriter(), isDedicatedRelay());
     transport.setBypassRequested(partitions.hasAssignment() && !tickPolicy.isWide());
     partitions.doWork(true);
     transport.flush();

@@ -27,6 +27,12 @@ public final class FrameAgeMonitor {
   /** Without a margin, the usual jitter would exceed the delay several times a second. */
   private static final int AGE_PER_MARGIN = 8;
 
+  /**
+   * In a wide cluster, a sender that misses its round is a whole round late, and the uncovered
+   * windows alone would make nearly 1% of the reads stale. See journal/decisions/direct-fan-out.md.
+   */
+  private static final int WIDE_MARGIN_ROUND_COUNT = 2;
+
   /** An age that has changed by this fraction is reported at once. */
   private static final int AGE_PER_REPORTED_CHANGE = 4;
 
@@ -111,7 +117,7 @@ public final class FrameAgeMonitor {
         || Math.abs(ageNs - reportedAgeNs) > reportedAgeNs / AGE_PER_REPORTED_CHANGE) {
       reportedAgeNs = ageNs;
       nextReportNs = nowNs + REPORT_INTERVAL_NS;
-      long neededDelayNs = ageNs + ageNs / AGE_PER_MARGIN - stalenessNs;
+      long neededDelayNs = ageNs + computeMarginNs(ageNs) - stalenessNs;
       context
           .getWriter()
           .begin(MessageType.FRAME_AGE)
@@ -119,6 +125,12 @@ public final class FrameAgeMonitor {
           .putByte((byte) getOverduePercent())
           .send(primaryMemberId);
     }
+  }
+
+  private long computeMarginNs(long ageNs) {
+    long roundNs = context.getRoundIntervalNs();
+    boolean isWide = roundNs > context.getTickIntervalNs();
+    return ageNs / AGE_PER_MARGIN + (isWide ? WIDE_MARGIN_ROUND_COUNT * roundNs : 0);
   }
 
   private long selectCoveredAgeNs() {

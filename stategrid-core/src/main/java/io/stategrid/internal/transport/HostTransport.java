@@ -128,11 +128,15 @@ public final class HostTransport implements Transport {
   }
 
   /**
-   * Keeps this process from yielding the relay's role because of its load. True for the writer of
-   * the host's copy: it must apply every frame anyway, and a substitute would only add a hop.
+   * Keeps this process from yielding the relay's role because of its load, if either argument
+   * holds.
+   *
+   * @param isHostWriter it must apply every frame anyway, so a substitute would only add a hop
+   * @param isDedicated it has no other role, and precedes even the host's writer
    */
-  public void setRelayRequired(boolean isRequired) {
-    election.setRequired(isRequired);
+  public void setRelayRoles(boolean isHostWriter, boolean isDedicated) {
+    election.setRequired(isHostWriter || isDedicated);
+    election.setDedicated(isDedicated);
   }
 
   /** Replaces the configured fan-out. Hosts may differ in it: a source chooses the whole route. */

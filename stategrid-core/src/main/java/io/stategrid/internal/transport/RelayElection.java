@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RelayElection {
   private static final int INCUMBENT = 1;
   private static final int PREFERRED = 2;
-  private static final int UNSATURATED = 4;
-  private static final int UNPAUSED = 8;
-  private static final int CONNECTED = 16;
-  private static final int HAS_PEERS = 32;
+  private static final int DEDICATED = 4;
+  private static final int UNSATURATED = 8;
+  private static final int UNPAUSED = 16;
+  private static final int CONNECTED = 32;
+  private static final int HAS_PEERS = 64;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
 
   private static final int MIN_TIMEOUT_TICK_COUNT = 2;
@@ -126,6 +127,10 @@ final class RelayElection {
 
   void setPreferred(boolean isPreferred) {
     setStatus(PREFERRED, isPreferred);
+  }
+
+  void setDedicated(boolean isDedicated) {
+    setStatus(DEDICATED, isDedicated);
   }
 
   void setAvoided(boolean isAvoided) {

@@ -113,7 +113,7 @@ class RelayBypassTest {
 
   /** Pauses the relay, with the timeout of a copy's writer, so that no sibling replaces it. */
   private void pauseRelay() {
-    relay.transport.setRelayRequired(true);
+    relay.transport.setRelayRoles(true, false);
     runHeartbeats(1);
     relay.isPaused = true;
   }

@@ -159,7 +159,7 @@ class ReroutingTest {
     TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();
     TestProcess sibling = network.processes.get(1);
-    relay.transport.setRelayRequired(true);
+    relay.transport.setRelayRoles(true, false);
     network.runTicks(2);
     relay.isPaused = true;
     pauseProcess(network, sibling, tickCount);
@@ -287,7 +287,7 @@ class ReroutingTest {
   void requiredRelayDoesNotYieldForItsLoad() {
     TestNetwork network = TestNetwork.createCluster(3, 2, FanOut.DIRECT);
     TestProcess relay = network.processes.getFirst();
-    relay.transport.setRelayRequired(true);
+    relay.transport.setRelayRoles(true, false);
     relay.transport.setRelayAvoided(true);
     network.runTicks(4);
     assertTrue(relay.transport.isRelay());

@@ -31,6 +31,7 @@ the median neighbour's by 3 ticks and 4 ms, or 12 ms if that is more. Pauses, st
 | A timeout of 2.5 ticks | Failed: 324 route changes in 2 s without any fault, on 60 simulated hosts. An acknowledgement can wait for three ticks. The final timeout had none, on 36 hosts. |
 | Resend at every change of a relay | Failed on the VMs: 1.0M resent messages and 361,000 duplicate requests in 30 s, and more bytes for the starved hosts. Now only two changes resend, until 3 s pass without any. A host's own frames are always resent. |
 | Ties between substitutes go to the lowest id | An idle process then takes the role back whenever it wakes. On the VMs, one such process of a starved host counted 45 to 77 takeovers in a run. That may also have been one for each stall of the writer: the gain of the new rule alone was not measured. |
+| Every relay adapts the timeout after which it counts as cut off | Failed: a voter's restart beside a link of 1 Mbit/s took up to 9.0 s in 20 seeds, instead of 5.1 s. The reason was not traced. Only a relay with siblings now adapts it; that case was not measured. |
 | Wait longer for the other observer's report | A wrong guess at the cause of detours around a paused target. It was [bug 461](../bugs/bug-461-waking-host-reroutes.md). |
 
 ## Figures

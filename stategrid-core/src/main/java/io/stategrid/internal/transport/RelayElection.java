@@ -179,8 +179,9 @@ final class RelayElection {
 
   /** Checks for silence. Every packet that arrived before {@code pollTimeNs} has been read. */
   void checkConnection(long pollTimeNs) {
-    if (isRelay()
-        && pollTimeNs - lastConnectedNs > disconnectTimeout.getTimeoutNs() + computeTimeoutNs()) {
+    // The longer timeout only prevents takeovers, so a process without siblings does not use it.
+    long timeoutNs = hasSiblings() ? disconnectTimeout.getTimeoutNs() : MIN_DISCONNECT_TIMEOUT_NS;
+    if (isRelay() && pollTimeNs - lastConnectedNs > timeoutNs + computeTimeoutNs()) {
       setStatus(CONNECTED, false);
     }
   }

@@ -315,7 +315,8 @@ class ReadCasesTest {
   /** Makes every copy report that it needs {@code delayNs}, until the primary has adopted that. */
   private static void adaptReleaseDelay(CounterCluster grid, long delayNs) {
     Node primary = grid.getPrimary().getNode();
-    MessageWriter report = new MessageWriter(null).begin(MessageType.FRAME_AGE).putLong(delayNs);
+    MessageWriter report =
+        new MessageWriter(null).begin(MessageType.FRAME_AGE).putLong(delayNs).putByte((byte) 0);
     grid.getPrimary()
         .interceptMessages((sourceId, buffer, offset, length) -> {
           if (buffer.getByte(offset) == MessageType.FRAME_AGE) {

@@ -41,11 +41,34 @@ Direct sending needs 59 packets for each round instead of about 14, so it pays o
 A tick of 19.2 ms makes every other step wait that long too. With independent timers, a frame also waits for its relay's next tick: its median age at a copy was 16 to 19 ms.
 Now only the heartbeat and the relay's packets have the long interval, and the relay sends as soon as its owner's heartbeat arrives. The median age is 6 to 7 ms.
 
+## The relay's thread, and the margin
+
+Of the frames older than 60 ms, about 90% had waited in the sender's relay; few in the tunnel or at the owner. The relay also wrote its host's copy, and was its busiest thread,
+while a fourth process slept. The following runs are from one set, in this order. Its limit had 96.7% local reads, an update p99 of 153 ms and 0.57 cores. The hosts that the hypervisor starved changed from run to run.
+
+| Variant | Release delay, ms | Local reads, %: all; the median host | Opening, % | Update p50; p99, ms | The busiest agent runs; waits | Cores of all hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| The process without a role relays | 96 | 93.6; 99.85 | 89.4 | 126; 591 | 0.18; 0.10 | 81 |
+| The writer relays | 41 | 96.5; 99.36 | 90.7 | 83; 457 | 0.27; 0.11 | 77 |
+| The process without a role relays | 63 | 98.7; 99.72 | 94.2 | 102; 203 | 0.17; 0.07 | 77 |
+| The writer relays | 69 | 96.5; 99.05 | 90.7 | 89; 505 | 0.27; 0.12 | 83 |
+| The writer relays, with a margin of one round | 65 | 98.9; 99.55 | 84.3 | 101; 233 | 0.27; 0.11 | 76 |
+| The writer relays, with a margin of three rounds | 96 | 99.2; 99.94 | 86.7 | 122; 200 | 0.27; 0.08 | 73 |
+| **The process without a role, and two rounds;** four hosts were profiled or logged | 96 | 97.2; 99.60 | 96.2 | 127; 512 | 0.17; 0.08 | 80 |
+
+The figure for all hosts mostly counts the starved ones, so only the median compares. Each change raised it in both of its runs, but the dedicated relay's first run also had the longer delay.
+
+The adaptive delay leaves 2 of 64 windows uncovered by design, which on these machines is nearly the 1% that the read p99 allows. A margin alone made the opening worse:
+the compilers took 26 to 28 cores instead of 17 to 18. I suspect that fewer stale reads in light trading leave the forwarded path uncompiled, but the dedicated relay's runs had as few, and took 20.
+
+Letting the writer's relay send before it receives, on every second host of another run, showed no clear gain: 1,002, 1,742 and 1,767 late frames on three traced hosts, against 1,058, 2,259 and 2,076.
+
 ## Decision
 
 - The tick counts 40 us for each member, up to 10 ms. The adaptive release delay may reach ten ticks.
 - A cluster of over 16 hosts is *wide* if its tick has 120 us for each host. It then has no forwarders.
 - A relay polls at most five times in a tick, and the other processes twice.
+- In a wide cluster, a process without a role is the relay, and the release delay has a margin of two rounds.
 
 No checked rule changed: these are times and routes. `WideClusterTest` runs the layout in the simulator, and 28 random seeds with 20 hosts of two processes passed.
 
@@ -53,13 +76,6 @@ No checked rule changed: these are times and routes. `WideClusterTest` runs the 
 
 - **The median update takes 124 ms instead of 80,** because the release delay reaches its higher limit on these machines. `tick_interval=4800us` restores the timing of release 0.4.
 - A primary's host sends each frame 59 times. The host of the hottest partition of `full-maintenance.yaml` sent 111 MB/s, and the median host 16. The rule counts packets, not bytes.
+- A standby relieves a late writer more often, since its frames no longer depend on that writer: 83 to 126 swaps in 30 s against 14. A swap imports nothing.
+- A restarted process without a role becomes the relay with cold code.
 - A send window holds a fixed amount and the round trip is longer, so one caller's highest rate to one partition should be about a third lower. That was not measured.
-
-## What is left
-
-Of the frames older than 60 ms, about 90% had waited in the sender's relay; few in the tunnel or at the owner. The relay also writes its host's copy, and is its busiest thread.
-
-| Option | Result |
-| --- | --- |
-| The relay sends before it receives, on every second host of one run | No clear gain: 1,002, 1,742 and 1,767 late frames on three traced hosts, against 1,058, 2,259 and 2,076. Not kept. |
-| An owner sends its own frames while its relay is late | Not tried. It doubles the sockets that a host's peers must keep fresh. |

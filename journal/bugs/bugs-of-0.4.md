@@ -166,6 +166,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 460 | [A paused writer did not count its own expiry](bug-460-paused-writer-misses-expiry.md) |
 | 461 | [A host that woke from a pause took all its links for cut](bug-461-waking-host-reroutes.md) |
 | 470 | [the lag of a reply doubled a fill that the file included](bug-470-reply-lag-doubles-fill.md) |
+| 472 | [drop copies kept a long statement from completing](bug-472-drop-copies-starve-statement.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

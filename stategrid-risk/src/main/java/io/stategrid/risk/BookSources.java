@@ -306,6 +306,11 @@ final class BookSources {
     advanceStatementId(context, source);
   }
 
+  /** Returns the partition time at which the running statement began, which its id contains. */
+  static long getBeginTimeMs(Row<BookSource> source) {
+    return source.getLong(STATEMENT_ID) / 1000;
+  }
+
   /** With the time, an id is not issued again after an accepted loss or a source's removal. */
   private static void advanceStatementId(ProcessorContext context, Row<BookSource> source) {
     source.setLong(

@@ -45,8 +45,9 @@ final class PendingCopies {
    * Exists while its book has a {@link Copy}, so that no other book scans them.
    *
    * @param suspendedUntilMs the sources have been suspended for the copies up to this arrival time
+   * @param graceEndMs the partition time before which no renewal finds a copy overdue
    */
-  record Head(long copyCount, long suspendedUntilMs) {}
+  record Head(long copyCount, long suspendedUntilMs, long graceEndMs) {}
 
   static final Table<Copy> TABLE = Table.ofReplicasOnly("risk.pending_copies", Copy.class);
   static final Table<Head> HEAD_TABLE = Table.ofReplicasOnly("risk.pending_copy_heads", Head.class);
@@ -57,6 +58,9 @@ final class PendingCopies {
       HEAD_TABLE.getSchema().getLongField("copyCount");
   private static final LongField<Head> SUSPENDED_UNTIL_MS =
       HEAD_TABLE.getSchema().getLongField("suspendedUntilMs");
+
+  private static final LongField<Head> GRACE_END_MS =
+      HEAD_TABLE.getSchema().getLongField("graceEndMs");
 
   /** How long a copy may precede the booking of its original. */
   private static final long GRACE_PERIOD_MS = 2000;
@@ -102,8 +106,39 @@ final class PendingCopies {
   }
 
   /** Suspends all sources once for each overdue copy. Returns the cause, or "". */
-  String suspendForOverdueCopies(ProcessorContext context) {
-    long dueTimeMs = context.getPartitionTimeMs() - GRACE_PERIOD_MS;
+  String suspendAtRenewal(ProcessorContext context) {
+    return context.getPartitionTimeMs() < getHead(context).getLong(GRACE_END_MS)
+        ? ""
+        : suspendForOverdueCopies(context, "", Long.MAX_VALUE);
+  }
+
+  /**
+   * Does the same for the copies that precede the running statement of {@code source}. The
+   * originals of later ones may have waited for that statement, so their grace period starts now.
+   */
+  String suspendAtCompletion(ProcessorContext context, Row<BookSource> source) {
+    String cause =
+        suspendForOverdueCopies(context, source.getStringKey(), BookSources.getBeginTimeMs(source));
+    if (getHead(context).exists()) {
+      getHead(context).setLong(GRACE_END_MS, context.getPartitionTimeMs() + GRACE_PERIOD_MS);
+    }
+    return cause;
+  }
+
+  /**
+   * Leaves the copies to the completion of any running statement but that of {@code sourceName}.
+   */
+  private String suspendForOverdueCopies(
+      ProcessorContext context, String sourceName, long maxArrivalTimeMs) {
+    if (!getHead(context).exists()
+        || BookSources.listNames(context).stream()
+            .filter(name -> !name.equals(sourceName))
+            .map(name -> context.getRow(BookSource.TABLE, name))
+            .anyMatch(source ->
+                source.getBoolean(BookSource.SUSPENDED) && source.getBoolean(BookSource.BEGUN))) {
+      return "";
+    }
+    long dueTimeMs = Math.min(maxArrivalTimeMs, context.getPartitionTimeMs() - GRACE_PERIOD_MS);
     List<OrderReport> copies =
         listMissingCopies(context, getHead(context).getLong(SUSPENDED_UNTIL_MS), dueTimeMs);
     if (copies.isEmpty()) {

@@ -46,7 +46,7 @@ final class SourceProcessor {
           }
         }
         String cause = copies.haltForUnlistedCopies(context);
-        cause = cause.isEmpty() ? copies.suspendForOverdueCopies(context) : cause;
+        cause = cause.isEmpty() ? copies.suspendAtRenewal(context) : cause;
         return createState(context, source, RiskStatus.APPLIED, false, cause);
       }
       case RECORD_CLOCK_LAG -> source.setLong(BookSource.REPLY_LAG_MS, step.timeMs());
@@ -166,7 +166,7 @@ final class SourceProcessor {
     if (!difference.isEmpty()) {
       return createState(context, source, RiskStatus.UNRECONCILED, false, difference);
     }
-    String suspensionCause = copies.suspendForOverdueCopies(context);
+    String suspensionCause = copies.suspendAtCompletion(context, source);
     if (!suspensionCause.isEmpty()) {
       return createState(context, source, RiskStatus.STALE_STATEMENT, false, suspensionCause);
     }

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second source receives copies of the first one's executions. */
 class PendingCopiesTest extends BookFixture {
@@ -51,6 +53,23 @@ class PendingCopiesTest extends BookFixture {
     reconcileBook(trade);
     assertNoCopy();
     assertHeadroom(960);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDuringLongStatementIsOverdueOnlyAfterIt(boolean isOriginalReported) {
+    SourceState begun = reconciler.beginStatement(BOOK);
+    OrderReport trade = createTrade("a", "1", 40);
+    applyCopy(trade);
+    book.advanceTime(Duration.ofSeconds(5));
+    copySource.renewLeases(List.of(BOOK));
+    assertEquals(APPLIED, reconciler.applyStatement(BOOK, begun, createStatement()).status());
+    assertFalse(renewLease().needsStatement());
+    if (isOriginalReported) {
+      applyReport(trade, 40, 0);
+    }
+    book.advanceTime(Duration.ofSeconds(2));
+    assertEquals(!isOriginalReported, renewLease().needsStatement());
   }
 
   @Test

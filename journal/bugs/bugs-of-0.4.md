@@ -196,6 +196,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
+|  | [Leads after the work on speed](leads-after-speed-work.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |

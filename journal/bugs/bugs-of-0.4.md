@@ -202,3 +202,4 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |
 |  | [A summary stayed reserved if its legs had preceded its order](bug-summary-after-its-legs-stays-reserved.md) |
 |  | [Second reading of the tests that changed for 0.5](second-reading-of-0.5-tests.md) |
+|  | [Second reading of the tests that changed with the speed work](second-reading-of-speed-tests.md) |

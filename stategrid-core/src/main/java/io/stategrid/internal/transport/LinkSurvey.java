@@ -46,9 +46,12 @@ final class LinkSurvey {
     }
     int lossPercent = computeMedian(lossPercents, hostCount);
     int delayMs = computeMedian(delaysMs, hostCount);
-    if (lossPercent != quality.lossPercent()
-        || delayMs != quality.delayMs()
-        || !faultyHostIds.equals(quality.faultyHostIds())) {
+    // List.equals allocates an iterator, even for empty lists.
+    boolean hasSameFaults =
+        faultyHostIds.isEmpty()
+            ? quality.faultyHostIds().isEmpty()
+            : faultyHostIds.equals(quality.faultyHostIds());
+    if (lossPercent != quality.lossPercent() || delayMs != quality.delayMs() || !hasSameFaults) {
       quality = new LinkQuality(lossPercent, delayMs, List.copyOf(faultyHostIds));
     }
   }

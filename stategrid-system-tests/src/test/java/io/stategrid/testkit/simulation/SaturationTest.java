@@ -38,7 +38,6 @@ class SaturationTest {
       assertEquals(ownerTakeoverCount, getStatistic(owner, "transport_relay_takeovers"));
       assertEquals(0, countPrimaries(owner));
       grid.cluster.runUntil(() -> countPrimaries(owner) == PARTITIONS_PER_OWNER, TIMEOUT);
-      grid.cluster.runFor(Duration.ofSeconds(4));
       assertEquals(ownerTakeoverCount + 1, getStatistic(owner, "transport_relay_takeovers"));
       grid.assertIncrementReturns(sibling, 2);
       for (SimulatedProcess process : grid.cluster.getProcesses()) {

@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-These are the figures of release 0.4 (`d56f4e6f`), before any work on speed for 60 hosts. They come from independent, model-run measurement.
+The first sections have the figures of release 0.4 (`d56f4e6f`), from independent, model-run measurement. [The last ones](#after-the-work-on-60-hosts) compare it with the code after the work on speed.
 
 ## Method
 
@@ -79,3 +79,59 @@ Without a fault and with 8 cores, primaries changed 7 to 35 times in each phase 
 1. The first row of the last table is a collapse, not a cost: see [sustained overload](sustained-overload.md).
 2. The machines are busy, so each needs less to do. The relay and the standby are the largest excess: 0.60 cores against 0.14.
 3. Healthy hosts wait for starved ones, so the routes and the placement must keep a starved host from harming others.
+
+## After the work on 60 hosts
+
+The question for the machines: which targets does `634cb511` meet? The method is the one above. Release 0.4 and that commit ran `full-day.yaml` alternately, three times each, on one set of 60 machines of 4 cores.
+The limit ran once, after the first pair; it reported 6 frame gaps, so its copies differed. Each side has its own runner: the new one times fewer reads in light trading, and keeps execution ids for 7 days instead of 70 s. No run had a violation.
+
+| | Limit | Release 0.4 | **`634cb511`** | Target |
+| --- | --- | --- | --- | --- |
+| Cores for each host | 0.59 | 1.80, 1.83, 1.77 | **1.29, 1.26, 1.20** | 1.18: missed, at 2.03 to 2.18 times the limit |
+| Local reads, %: all hosts | 98.2 | 85.9, 86.3, 86.5 | **97.2, 97.8, 99.90** | 97.24, as the limit misses 99: met, the first run with no margin |
+| The median host | | 91.1, 88.2, 92.0 | **99.76, 99.91, 99.97** | 99.5: met |
+| The 90% host; the last | ; 70 | 83, 73, 75; 0.5, 60, 3.6 | 98.4, 99.4, 99.85; 39, 1.7, 97.6 | |
+| Read p50; p99, us | 0.36; 2.2 (median host) | 0.7; infinite | 0.55; infinite, infinite, **3.4** | |
+| Update p50, ms | 70 | 79, 80, 78 | **125, 123, 120** | |
+| Update p99, ms | 118 (median host) | 919, 422, 671 | 468, 384, **153** | 237: met in one run |
+| Failed updates/s | 0 | 264, 124, 14 | 8, 9, 0 | None: met in one run |
+| Local reads in the opening, % | | 74.6, 68.6, 67.7 | 94.6, 93.8, 93.6 | 97: missed |
+| Primary changes in the steady 30 s | | 82, 70, 32 | 4, 1, 0 | 1: met in two runs, without spare cores |
+| Hosts that lost over a core to the hypervisor | | 1, 2, 1 | 5, 3, 1 | |
+| Joined, s: half; 90%; the last process (first run) | | 19; 20; 41 | 26; 27; 42 | |
+| The same in the other runs | | 15; 16; 20 and 24; 25; 52 | 13; 15; 21 and 20; 22; 29 | |
+| Loaded, s after the join: half; 90%; the last | | 8 to 9; 11 to 19; 16 to 35 | 7; 10 to 12; 16 to 19 | |
+| Outage at a pause, s | | 0.6, 2.1, 2.1 | 1.7, 1.0, 0.7 | |
+| Outage at a host's crash, s | | 2.2, 1.2, 3.6 | 0.8, 1.0, 0.9 | |
+
+| Cores of one host in the third pair (the mean for roles, otherwise the median) | Release 0.4 | `634cb511` |
+| --- | --- | --- |
+| Computing: the relay, the writer and the standby | 0.59 | 0.47 |
+| Agents without a role; the new relay is such a process | 0.10 | 0.01 |
+| The owner's agent | 0.16 | 0.14 |
+| Application threads | 0.55 | 0.39 |
+| Compilers; other threads | 0.14; 0.10 | 0.05; 0.06 |
+| Disk: the log's threads; I/O wait | 0.11; 0.22 | 0.09; 0.21 |
+| Sending: the tunnel; MB/s; packets/s | 1.07; 28; 4,300 | 0.90; 16; 4,000 |
+| Waiting: idle; withheld by the hypervisor | 0.84; 0.08 | 1.50; 0.11 |
+| The busiest agent runs; waits for a core | 0.35; **0.32** | 0.17; 0.05 |
+
+| The cluster's work in the steady 30 s | Release 0.4 | `634cb511` |
+| --- | --- | --- |
+| Takeovers of a relay; of a copy | 234 to 270; 45 to 61 | 1 to 32; 7 to 96 |
+| Repairs of a copy | 29,000 to 37,000 | Up to 2,700 |
+| Repeated requests | 274,000 to 507,000 | 640 to 39,000 |
+| Allocation of all agents, MB/s | 537 to 1,265 | 75 to 223 |
+
+**The last ones were slower machines.** Every host below 90% had lost over a core to the hypervisor. In release 0.4 no host reached 99%; now 52, 54 and 59 do.
+
+**With five hosts starved** by 16 busy loops each, in one run, 52 of the other 55 kept 99%, and their median was 99.96%. The remaining three had lost 1.0 to 2.1 cores to the hypervisor, which brings the mean to 98.1%.
+In the first 10 s, until the roles had moved, the median host fell as low as 88%. The starved hosts served under 4% of their reads locally, and 200 to 2,300 of their own updates a second failed.
+
+## What stands in the way
+
+1. **Two copies cost 0.3 cores, and the bare program has one.** The profile is flat: promotion takes 0.18, which mostly waits for memory, and decoding with the overlay 0.12. [No cheaper standby was found](standby-cost.md); its 0.11 cores are about the gap to the target.
+2. **A host needs about 2.1 of its 4 cores, 0.9 of them for the tunnel.** One that loses more than 1.5 refuses its own reads, and delays its primary's updates until the role has moved. That makes the p99 of the first two runs.
+3. **The opening compiles.** The compilers take 0.37 to 0.43 cores for each host in its 20 s, against 0.05 to 0.10 later. In one host's log, most deoptimizations of the first seconds were in the runner.
+4. **A tenth of the load was not measured again,** and the agents still allocate about 200 MB/s then. The first profile named cluster states, forwarded reads and the statistics that the runner asks for.
+5. [`full-packed.yaml` holds no known load](packed-run.md), and [other leads](../bugs/leads-after-speed-work.md) are not traced.

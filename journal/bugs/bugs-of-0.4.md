@@ -197,6 +197,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
 |  | [Leads after the work on speed](leads-after-speed-work.md) |
+|  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |
 |  | [Admitted losses and wrong answers of the core](bug-o-core-without-fix.md) |

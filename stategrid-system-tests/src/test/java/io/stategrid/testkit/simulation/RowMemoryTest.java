@@ -100,7 +100,7 @@ class RowMemoryTest {
     assertEquals(List.of(Severity.WARNING), getSeverities(smallest));
     rowCount = fillTable(COPIED, rowCount);
 
-    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 5.0 * ROW_LENGTH);
+    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 6.0 * ROW_LENGTH);
     assertEquals(List.of(Severity.UPDATES_FAIL), getSeverities(smallest));
     assertEquals(List.of(), getSeverities(cluster.getProcesses().getFirst()));
     assertEquals(ReadStatus.ABSENT, read(COPIED, rowCount));

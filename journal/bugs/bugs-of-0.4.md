@@ -193,6 +193,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O44 | [O44: an import ignored the limits and halts of an export](bug-o44-limits-file-of-export.md) |
 | O49 | [A setter on a row of `forEachRow` wrote nothing](bug-o49-setter-of-listed-row.md) |
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
+| 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |

@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.PartitionInfo;
+import io.stategrid.risk.SourceLags;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -21,11 +26,22 @@ final class BookChecker {
 
   private static final long MAX_STALENESS_NS = 1_000_000;
 
+  /** Is shorter than a lease. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(15);
+
   private final Grid grid;
+  private final String source;
+  private final List<Integer> initialEpochs;
+
+  /** Each book's lag number after the last notice that had ended at a grant. */
+  private final Map<Long, Long> endedLagNumbers = new HashMap<>();
+
   private int grantCount;
 
-  BookChecker(Grid grid) {
+  BookChecker(Grid grid, String source) {
+    this.source = source;
     this.grid = grid;
+    initialEpochs = listEpochs();
   }
 
   int getGrantCount() {
@@ -34,11 +50,7 @@ final class BookChecker {
 
   /** Returns whether the book decides reservations by its limit, instead of refusing them all. */
   boolean isGranting(LedgerBook book) {
-    RiskStatus status = reserveAmount(book, 1);
-    if (status == RiskStatus.APPLIED) {
-      reserveAmount(book, -1);
-    }
-    return status == RiskStatus.APPLIED || status == RiskStatus.LIMIT_EXCEEDED;
+    return isDecidedByLimit(probeBook(book));
   }
 
   /**
@@ -49,9 +61,27 @@ final class BookChecker {
     if (!isGranting(book)) {
       return false;
     }
-    grantCount++;
-    assertEqualsLedger(book);
+    checkGrantingBook(book);
     return true;
+  }
+
+  /**
+   * Asserts that the book grants reservations and equals the ledger. A pause of the gateway may
+   * delay the grant, but only by a new notice of a lag or a member's failure, and without a
+   * statement: the venue answers no request during this call.
+   */
+  void assertGranting(LedgerBook book) {
+    RiskStatus status = probeBook(book);
+    if (!isDecidedByLimit(status)) {
+      String refusal = "the refusal of book=" + book.id + " without a fault";
+      assertEquals(RiskStatus.UNRECONCILED, status, refusal);
+      Await.waitUntil("the end of " + refusal, REFUSAL_TIMEOUT, () -> isGranting(book));
+      assertTrue(
+          SourceLags.readLagNumber(grid, book.id, source) > endedLagNumbers.getOrDefault(book.id, 0L)
+              || !listEpochs().equals(initialEpochs),
+          refusal + " follows neither a notice of a lag nor a change of a replica set");
+    }
+    checkGrantingBook(book);
   }
 
   void assertEqualsLedger(LedgerBook book) {
@@ -113,6 +143,30 @@ final class BookChecker {
         minAmount <= amount && amount <= maxAmount,
         "openAmount=%d of book=%d and side=%d must be from %d to %d"
             .formatted(amount, book.id, side, minAmount, maxAmount));
+  }
+
+  private void checkGrantingBook(LedgerBook book) {
+    long lagNumber = SourceLags.readLagNumber(grid, book.id, source);
+    endedLagNumbers.put(book.id, lagNumber - lagNumber % 2);
+    grantCount++;
+    assertEqualsLedger(book);
+  }
+
+  private List<Integer> listEpochs() {
+    return grid.getClusterStatus().partitions().stream().map(PartitionInfo::epoch).toList();
+  }
+
+  private static boolean isDecidedByLimit(RiskStatus status) {
+    return status == RiskStatus.APPLIED || status == RiskStatus.LIMIT_EXCEEDED;
+  }
+
+  /** Returns the status of a reservation of 1, and releases it. */
+  private RiskStatus probeBook(LedgerBook book) {
+    RiskStatus status = reserveAmount(book, 1);
+    if (status == RiskStatus.APPLIED) {
+      reserveAmount(book, -1);
+    }
+    return status;
   }
 
   private RiskStatus reserveAmount(LedgerBook book, long amount) {

@@ -2,7 +2,6 @@ package io.stategrid.fix.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.fix.Order;
 import io.stategrid.risk.RiskStatus;
@@ -48,7 +47,8 @@ final class RandomTrading {
           .anyMatch(execution -> execution.amended() != null)) {
         system.awaitResumption();
       } else {
-        assertTrue(system.checkBooks(), "a book refuses reservations without a fault");
+        system.venue.exchangeMessages();
+        system.books.forEach(system.checker::assertGranting);
         assertEquals(requestCount, system.venue.statementRequestCount, "statement requests");
       }
     }

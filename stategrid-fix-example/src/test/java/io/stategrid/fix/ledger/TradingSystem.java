@@ -28,7 +28,7 @@ final class TradingSystem {
     this.grid = grid;
     this.venue = venue;
     books = bookIds.stream().map(id -> new LedgerBook(id, venue.ledger)).toList();
-    checker = new BookChecker(grid);
+    checker = new BookChecker(grid, "FIX.4.4:GATEWAY->" + venue.session.getCompId());
     sessionFile = GatewayDriver.writeSessionFile(directory, venue.session, bookIds);
     gateway = new EmbeddedGateway(grid, venue.session, sessionFile);
   }

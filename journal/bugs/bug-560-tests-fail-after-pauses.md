@@ -1,0 +1,19 @@
+# Tests failed when their JVM paused
+
+- **State:** Fixed, in the tests.
+- **Found by:** CI, which failed `ContractViolationTest` once with "a book refuses reservations without a fault". Its trace had a gap of 300 ms.
+- **Method:** `.ci/pause-test-jvms` stops each test JVM and its child processes for 300 to 600 ms at random times.
+
+## The failure in CI
+
+With a pause every 0.2 to 1 s, 9 of the 33 cases failed with that message. A trace showed a notice of a lag before these refusals, and no member that was down.
+A message had arrived just before the pause, and was still unread at the next poll of `LagMonitor`.
+
+That refusal is [the documented behaviour](../decisions/source-liveness.md), and it is needed: the gateway cannot know what an unread message or its socket holds.
+Ending the notice at the next poll instead of after 250 ms would only make the failure rarer, and would lose the bound on the number of notices. So the product is unchanged.
+
+## Changed tests
+
+| Test | Before | Now | Why it is as strict |
+| --- | --- | --- | --- |
+| `RandomTrading.runSteps`, in `ContractViolationTest`, `LedgerFaultTest` and `ReleaseUpgradeTest` | Each book grants at once after each step. | `BookChecker.assertGranting` accepts only `UNRECONCILED`, only after a new notice of a lag or a change of a replica set, and only if it ends within 15 s. | The venue answers nothing during that wait, so a suspension still fails. The book is then compared with the ledger, and the number of statements is still checked. Under the same pauses, all 33 cases pass. |

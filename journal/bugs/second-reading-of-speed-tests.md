@@ -8,9 +8,9 @@ A verdict that says "Run" has one run of the stated variant at `8e0b9aa7`. The o
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `GatewayPipelineTest.otherProcessesRefuseWhileGatewayIsBehindItsReports`, bug O25 | No longer expected to fail. Waits for the first refusal, where it required one after 100 ms. | **No test bounds the documented 250 ms.** Run: the first refusal came after 322 ms, and the `otherProcessesRefuse*` tests also pass with `MAX_LAG_NS` at 5 s. `LagMonitor` needs a test with a manual clock. The remaining expected failure is not the old test: it also holds the notice, and checks at once. |
-| `SlowHostTest.stallsMoveNothingWhileAllHostsAreSaturated` | Cycles of 13 ms instead of 4 ms. | Follows the new definition of saturation, but **lost the case of 4 ms**. Run: with it, a single stalling host gets a verdict that moves its primaries; five get none. |
+| `SlowHostTest.stallsMoveNothingWhileAllHostsAreSaturated` | Cycles of 13 ms instead of 4 ms. | Follows the new definition of saturation, but **lost the case of 4 ms**. Run: with it, a single stalling host gets a verdict that moves its primaries; five get none. Both cases are tests now. |
 | `SaturationTest` | Waits 4 s more for the relay's return. | Loosened without need: the old test passes in a run, and is restored. |
-| `NoisyClusterTest`, new in this range | At most 4 changes in 128 s became a condition for each change, with another model of stalls. | **Lost the bound on the number of changes.** Equal shortage is tested more strictly. |
+| `NoisyClusterTest`, new in this range | At most 4 changes in 128 s became a condition for each change, with another model of stalls. | **Lost the bound on the number of changes.** Equal shortage is tested more strictly. It now allows 30 changes, and has 27. |
 | `ReroutingTest.pauseOfEitherRelayCausesNeitherLossNorGap` | Allows 120 deliveries of 80 messages, and no gap. | Justified: a new route resends, and `Transport` has always allowed duplicates. Run: 102 and 103 deliveries. |
 | `ImportCutoffTest.cutoffBeforeExpiredExecutionsAddsThemOrHaltsBook` | 18 trades 1 ms apart, instead of 8. | Justified. Run: the old input halts nothing, and gives the exact quantity, 145. |
 | The fault `SLOW_AGENT` | 25 ms for 3 s, instead of 10 ms for 1.5 s. | Justified. Run: the old fault breaks no promise in 8 seeds, but saturates in only 4. |

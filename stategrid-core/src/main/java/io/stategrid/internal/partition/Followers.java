@@ -184,6 +184,7 @@ final class Followers {
     replicatedIndex = getQuorumValue(backup -> backup.savedIndex);
     leaseEndNs = getQuorumValue(backup -> backup.leaseEndNs);
     if (sendTimeNs > leaseStartNs) {
+      leasePolicy.recordRoundTrip(context.getNowNs() - sendTimeNs);
       leasePolicy.recordRenewalGap(context.getNowNs() - leaseStartNs);
       leaseStartNs = sendTimeNs;
     }

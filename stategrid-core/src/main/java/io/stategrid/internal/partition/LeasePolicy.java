@@ -26,6 +26,11 @@ final class LeasePolicy {
   private final long fixedDurationNs;
   private long longestGapNs = MAX_ADAPTIVE_NS / 2;
   private long nextDecayNs;
+
+  /** The shortest round trip to any backup in the last decay interval, or 0 without a sample. */
+  private long roundTripNs;
+
+  private long nextRoundTripNs = Long.MAX_VALUE;
   private long durationNs;
 
   LeasePolicy(MemberContext context) {
@@ -55,6 +60,10 @@ final class LeasePolicy {
     }
   }
 
+  void recordRoundTrip(long durationNs) {
+    nextRoundTripNs = Math.min(nextRoundTripNs, durationNs);
+  }
+
   /**
    * An overloaded member soon has a long gap, and a failover would only add to the cluster's load.
    */
@@ -67,10 +76,14 @@ final class LeasePolicy {
           context.getNowNs()
               + Math.min(TICKS_PER_DECAY * context.getTickIntervalNs(), MAX_DECAY_INTERVAL_NS);
       longestGapNs -= longestGapNs / 8;
+      roundTripNs = nextRoundTripNs == Long.MAX_VALUE ? 0 : nextRoundTripNs;
+      nextRoundTripNs = Long.MAX_VALUE;
     }
     if (fixedDurationNs == 0) {
       long adaptiveNs = Math.max(MIN_ADAPTIVE_NS, 5 * longestGapNs / 2) + releaseDelayNs;
+      // A lease counts from its request, so one below the round trip has expired on arrival.
       durationNs = Math.min(adaptiveNs, MAX_ADAPTIVE_NS);
+      durationNs = Math.clamp(2 * roundTripNs, durationNs, MAX_LEASE_NS);
     }
   }
 }

@@ -42,6 +42,7 @@ final class NoisyClusterTest {
     replayTraces(traces.getFirst().length(), this::getTracePercent);
 
     assertFalse(changes.isEmpty());
+    assertTrue(changes.size() <= HOST_COUNT / 2, changes::toString);
     for (Change change : changes) {
       String recentTrace =
           traces
@@ -49,7 +50,6 @@ final class NoisyClusterTest {
               .substring(Math.max(0, change.sampleIndex() - 9), change.sampleIndex() + 1);
       assertTrue(recentTrace.chars().filter(digit -> digit > '5').count() >= 3, change::toString);
     }
-    System.out.println("primary changes: " + changes);
   }
 
   @Test

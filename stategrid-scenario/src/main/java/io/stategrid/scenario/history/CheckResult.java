@@ -18,6 +18,11 @@ public record CheckResult(
 
   /** Returns the verdict as lines of text, with examples of each kind of violation. */
   public String describe() {
+    return describe("");
+  }
+
+  /** Does the same, and appends {@code suffix} to the first line. */
+  public String describe(String suffix) {
     StringBuilder text = new StringBuilder();
     text.append(
         String.format(
@@ -31,6 +36,7 @@ public record CheckResult(
             coverage.readCount(),
             coverage.stalenessSampleCount(),
             hasViolations() ? "PROMISES VIOLATED" : "no violation"));
+    text.append(suffix);
     notes.forEach(note -> text.append("\nNote: ").append(note));
     for (ViolationKind kind : ViolationKind.values()) {
       if (violations.getCount(kind) > 0) {

@@ -64,6 +64,7 @@ public final class HistoryRecorder implements AutoCloseable {
   private int loadedSum;
 
   private long lastCompletionNs;
+  private UpdateStatus lastStatus = UpdateStatus.UNKNOWN;
   private long unwrittenReadCount;
   private long countDeadlineNs = Long.MIN_VALUE;
   private boolean isClosed;
@@ -222,6 +223,7 @@ public final class HistoryRecorder implements AutoCloseable {
           case NOT_APPLIED -> UpdateStatus.NOT_APPLIED;
           case UNKNOWN -> UpdateStatus.UNKNOWN;
         };
+    lastStatus = status;
     if (!status.hasResult()) {
       writer.completeUpdate(slot, status, endNs, 0, 0, 0, 0);
       return outcome;
@@ -257,6 +259,11 @@ public final class HistoryRecorder implements AutoCloseable {
   /** Returns the end time of the last completed update, which saves a clock read. */
   public long getLastCompletionNs() {
     return lastCompletionNs;
+  }
+
+  /** Returns the status of the last completed update. */
+  public UpdateStatus getLastStatus() {
+    return lastStatus;
   }
 
   /** Call this just before a read of the local copy. One that is refused needs no further call. */

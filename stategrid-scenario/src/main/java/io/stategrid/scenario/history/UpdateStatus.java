@@ -1,7 +1,7 @@
 package io.stategrid.scenario.history;
 
 /** What a caller learned about an update. The ordinals are part of the file format. */
-enum UpdateStatus {
+public enum UpdateStatus {
   /** No outcome was received; the update may take effect at any later time, or never. */
   UNKNOWN,
   APPLIED,

@@ -41,5 +41,9 @@ enum Count {
   ORDERS,
   /** Orders that were accepted or refused without waiting for a message. */
   LOCAL_ORDERS,
-  ACCEPTED_ORDERS
+  ACCEPTED_ORDERS,
+  /** Rejected updates by their status. They count as acknowledged too. */
+  DUPLICATE_REJECTIONS,
+  LIMIT_REJECTIONS,
+  OTHER_REJECTIONS
 }

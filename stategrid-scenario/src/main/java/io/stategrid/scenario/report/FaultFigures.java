@@ -1,8 +1,12 @@
 package io.stategrid.scenario.report;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /** Computes one entry of the report's {@code faults}. */
@@ -30,12 +34,14 @@ final class FaultFigures {
     long windowEndNs = Math.clamp(nextStartNs, fault.endNs(), fault.endNs() + RECOVERY_WINDOW_NS);
     long unwritableNs = 0;
     long unreadableNs = 0;
+    List<FaultOccurrence> localFaults = listLocalFaults(run, metrics);
+    boolean isLocal = localFaults.contains(fault);
     for (Outage outage : metrics.getOutages()) {
       if (outage.endNs() > fault.startNs()
           && outage.startNs() < windowEndNs
           && !belongsToNextFault(outage, fault, nextStartNs)
-          && !fault.hitProcessIndexes().contains(outage.processIndex())
-          && !isOfHitProcess(outage, run.faults())) {
+          && !(isLocal && fault.hitProcessIndexes().contains(outage.processIndex()))
+          && !isOfHitProcess(outage, localFaults)) {
         long durationNs = outage.endNs() - Math.max(outage.startNs(), fault.startNs());
         if (outage.isUpdate()) {
           unwritableNs = Math.max(unwritableNs, durationNs);
@@ -71,17 +77,34 @@ final class FaultFigures {
   }
 
   /** Returns the longest outage after the warm-up, whatever its cause. */
-  static double findLongestOutageMs(RunDescription run, RunMetrics metrics, boolean isUpdate) {
+  static Optional<Outage> findLongestOutage(
+      RunDescription run, RunMetrics metrics, boolean isUpdate) {
     int warmupCount =
         (int) run.timeline().phases().stream().takeWhile(Timeline.Phase::isWarmup).count();
     long measuredFromNs = run.timeline().getPhaseStartNs(warmupCount);
+    List<FaultOccurrence> localFaults = listLocalFaults(run, metrics);
+    return metrics.getOutages().stream()
+        .filter(outage -> outage.isUpdate() == isUpdate && outage.endNs() > measuredFromNs)
+        .filter(outage -> !isOfHitProcess(outage, localFaults))
+        .max(Comparator.comparingLong(Outage::getDurationNs));
+  }
+
+  static double findLongestOutageMs(RunDescription run, RunMetrics metrics, boolean isUpdate) {
     return toMilliseconds(
-        metrics.getOutages().stream()
-            .filter(outage -> outage.isUpdate() == isUpdate && outage.endNs() > measuredFromNs)
-            .filter(outage -> !isOfHitProcess(outage, run.faults()))
-            .mapToLong(Outage::getDurationNs)
-            .max()
-            .orElse(0));
+        findLongestOutage(run, metrics, isUpdate).map(Outage::getDurationNs).orElse(0L));
+  }
+
+  /**
+   * Returns the faults that explain the outages of the processes that they hit. A degradation of
+   * every process explains none, or the run would have no outage even if every call failed.
+   */
+  private static List<FaultOccurrence> listLocalFaults(RunDescription run, RunMetrics metrics) {
+    Set<Integer> callerIndexes =
+        metrics.getOutages().stream().map(Outage::processIndex).collect(Collectors.toSet());
+    return run.faults().stream()
+        .filter(fault ->
+            fault.isDisconnecting() || !fault.hitProcessIndexes().containsAll(callerIndexes))
+        .toList();
   }
 
   /** Returns 0 without a restart, and infinity if a restarted process never read locally. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One execution of a scenario's fault. Times are {@link System#nanoTime} values.
@@ -32,6 +33,12 @@ public record FaultOccurrence(
   /** Returns whether the hit processes were started again at {@code endNs}. */
   boolean hasRestart() {
     return endNs > startNs && (action.equals("kill") || action.equals("leave"));
+  }
+
+  /** Returns whether the hit processes cannot make calls, or cannot reach any other process. */
+  boolean isDisconnecting() {
+    return Set.of("kill", "leave", "pause", "split").contains(action)
+        || action.startsWith("isolate");
   }
 
   FaultOccurrence shiftTimes(long offsetNs) {

@@ -71,7 +71,7 @@ final class HtmlReport {
   private void appendVerdict() {
     html.append("<section class=\"verdict ");
     html.append(figures.result().hasViolations() ? "failed" : "passed").append("\">");
-    appendElement("pre", figures.result().describe());
+    appendElement("pre", figures.describeVerdict());
     html.append("<ul>");
     for (ViolationKind kind : ViolationKind.values()) {
       long count = figures.result().violations().getCount(kind);

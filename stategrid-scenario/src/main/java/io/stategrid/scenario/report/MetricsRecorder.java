@@ -2,6 +2,7 @@ package io.stategrid.scenario.report;
 
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.scenario.history.UpdateKind;
+import io.stategrid.scenario.history.UpdateStatus;
 import io.stategrid.scenario.report.Timeline.Interval;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -227,6 +228,17 @@ public final class MetricsRecorder implements AutoCloseable {
       current.addCount(Count.FAILED_UPDATES, 1);
       updateOutages.recordFailure(partitionId, scheduledNs);
     }
+  }
+
+  /** Counts a rejected update. It also needs {@link #recordUpdate}. */
+  public void recordRejection(UpdateStatus status) {
+    current.addCount(
+        switch (status) {
+          case DUPLICATE -> Count.DUPLICATE_REJECTIONS;
+          case LIMIT_EXCEEDED -> Count.LIMIT_REJECTIONS;
+          default -> Count.OTHER_REJECTIONS;
+        },
+        1);
   }
 
   /** Records the CPU time of some local reads, and that of drawing and checking them. */

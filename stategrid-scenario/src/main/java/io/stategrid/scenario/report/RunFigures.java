@@ -4,6 +4,7 @@ import io.stategrid.scenario.history.CheckResult;
 import io.stategrid.scenario.history.ViolationKind;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,8 @@ record RunFigures(
     List<Map<String, Object>> phases,
     List<Map<String, Object>> minutes,
     List<Map<String, Object>> faults) {
+  /** The verdict names an outage of updates from this duration on. */
+  private static final long MIN_NAMED_OUTAGE_NS = 2 * Timeline.SECOND_NS;
 
   static RunFigures compute(RunDescription run, RunMetrics metrics, CheckResult result) {
     return new RunFigures(
@@ -26,6 +29,33 @@ record RunFigures(
             .toList(),
         PhaseFigures.computeMinutes(run.timeline(), metrics),
         run.faults().stream().map(fault -> FaultFigures.compute(run, fault, metrics)).toList());
+  }
+
+  /** Returns the check's result, the rejections by status, and the longest outage if it is long. */
+  String describeVerdict() {
+    String rejections =
+        String.format(
+            Locale.ROOT,
+            "Rejected updates: %,d duplicates, %,d over a limit, %,d for other reasons\n",
+            metrics.sumCount(Count.DUPLICATE_REJECTIONS),
+            metrics.sumCount(Count.LIMIT_REJECTIONS),
+            metrics.sumCount(Count.OTHER_REJECTIONS));
+    return rejections
+        + result.describe(
+            FaultFigures.findLongestOutage(run, metrics, true)
+                .filter(outage -> outage.getDurationNs() >= MIN_NAMED_OUTAGE_NS)
+                .map(this::describeOutage)
+                .orElse(""));
+  }
+
+  private String describeOutage(Outage outage) {
+    return String.format(
+        Locale.ROOT,
+        "; OUTAGE: partition %d acknowledged no update of process %d for %.1f s, from %.1f s",
+        outage.partitionId(),
+        outage.processIndex(),
+        outage.getDurationNs() / 1e9,
+        (outage.startNs() - run.timeline().startNs()) / 1e9);
   }
 
   /** Returns the content of {@code report.json}, in which a number may be infinite. */
@@ -45,6 +75,9 @@ record RunFigures(
     checked.put("unknown_updates", result.coverage().unknownCount());
     checked.put("not_applied_updates", result.coverage().notAppliedCount());
     checked.put("failed_updates", result.coverage().failedCount());
+    checked.put("duplicate_rejections", metrics.sumCount(Count.DUPLICATE_REJECTIONS));
+    checked.put("limit_rejections", metrics.sumCount(Count.LIMIT_REJECTIONS));
+    checked.put("other_rejections", metrics.sumCount(Count.OTHER_REJECTIONS));
     checked.put("clock_error_us", result.clockErrorNs() / 1e3);
     checked.put("notes", result.notes());
 

@@ -55,6 +55,11 @@ public final class RunMetrics {
     return intervals.computeIfAbsent(intervalIndex, _ -> new Measurements());
   }
 
+  /** Returns the sum over all processes and intervals. */
+  long sumCount(Count count) {
+    return intervals.values().stream().mapToLong(interval -> interval.getCount(count)).sum();
+  }
+
   UnaffectedMeasurements getUnaffected() {
     return unaffected;
   }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /** The few lines that end a run in the terminal. */
 final class RunSummary {
   /** Faults with the shortest outages are left out, until the phases and faults fit this length. */
-  private static final int MAX_FIGURES_LENGTH = 1250;
+  private static final int MAX_FIGURES_LENGTH = 1150;
 
   private static final int MIN_LISTED_FAULT_COUNT = 2;
   private static final Pattern FIGURE_NAME = Pattern.compile("\\{(\\w+)}");
@@ -56,7 +56,7 @@ final class RunSummary {
       }
     }
     text.append(formatFaults(figures.faults(), MAX_FIGURES_LENGTH - text.length()));
-    return text.append(figures.result().describe()).toString();
+    return text.append(figures.describeVerdict()).toString();
   }
 
   private static String formatFaults(List<Map<String, Object>> faults, int maxLength) {

@@ -164,6 +164,9 @@ final class LoadLoop {
 
   private void onUpdateEnded(Update update, long scheduledNs, Outcome outcome) {
     recordUpdate(update, scheduledNs, caller.history().getLastCompletionNs(), outcome);
+    if (outcome == Outcome.REJECTED) {
+      metrics.recordRejection(caller.history().getLastStatus());
+    }
     if (UpdateSubmitter.isAcknowledged(outcome)
         && random.nextDouble() < updateGenerator.getPhase().readAfterWrite()) {
       metrics.recordOffered(0, 1);

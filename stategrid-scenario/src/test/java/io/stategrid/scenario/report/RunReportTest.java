@@ -8,6 +8,7 @@ import io.stategrid.MemberStatistics;
 import io.stategrid.scenario.history.CheckResult;
 import io.stategrid.scenario.history.Coverage;
 import io.stategrid.scenario.history.UpdateKind;
+import io.stategrid.scenario.history.UpdateStatus;
 import io.stategrid.scenario.history.Violations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,6 +94,37 @@ class RunReportTest {
     assertTrue(summary.length() < 1500, summary);
     assertTrue(summary.contains("unwritable 300 ms"), summary);
     assertTrue(summary.endsWith("no violation"), summary);
+  }
+
+  @Test
+  void verdictNamesLongOutageAndCountsRejectionsByStatus() {
+    try (MetricsRecorder recorder = openRecorder(3)) {
+      recordUpdate(recorder, 1000, 1010, false);
+      recorder.recordRejection(UpdateStatus.DUPLICATE);
+      recorder.recordRejection(UpdateStatus.FAILED);
+      recordUpdate(recorder, 3390, 3400, true);
+      recorder.recordRejection(UpdateStatus.FAILED);
+    }
+    String summary = writeSummary();
+    assertTrue(summary.contains("1 duplicates, 0 over a limit, 2 for other reasons"), summary);
+    assertTrue(
+        summary.endsWith("partition 0 acknowledged no update of process 3 for 2.4 s, from 1.0 s"),
+        summary);
+  }
+
+  @Test
+  void measuresOutageOfDelayThatHitsEveryProcess() throws IOException {
+    faults.add(
+        new FaultOccurrence(
+            "delay", "all", "host", getTimeNs(2000), getTimeNs(3000), List.of(0, 1), 0));
+    for (int processIndex = 0; processIndex < 2; processIndex++) {
+      try (MetricsRecorder recorder = openRecorder(processIndex)) {
+        recordUpdate(recorder, 2000, 3100, true);
+      }
+    }
+    JsonNode report = writeReport();
+    assertEquals(1100, report.at("/faults/0/unwritable_ms").doubleValue());
+    assertEquals(1100, report.get("longest_unwritable_ms").doubleValue());
   }
 
   @Test

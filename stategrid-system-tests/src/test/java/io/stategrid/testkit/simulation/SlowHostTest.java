@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -198,17 +199,54 @@ class SlowHostTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void stallsMoveNothingWhileAllHostsAreSaturated(int stallingCount) {
+  @CsvSource({"13, 1", "13, 5", "4, 5"})
+  void stallsMoveNothingWhileAllHostsAreSaturated(long cycleDelayMs, int stallingCount) {
     try (CounterCluster grid = startCluster()) {
       List<SimulatedProcess> all = grid.cluster.getProcesses();
       List<Long> primaryIds = listPrimaryIds(all.getFirst());
-      all.forEach(process -> process.setCycleDelayNs(13_000_000));
+      all.forEach(process -> process.setCycleDelayNs(cycleDelayMs * 1_000_000));
 
       injectStalls(grid, all.subList(0, stallingCount));
 
       all.forEach(process -> assertEquals(List.of(), listVerdicts(process)));
       assertEquals(primaryIds, listPrimaryIds(all.getFirst()));
+    }
+  }
+
+  /** The release delay hides cycles of 4 ms, so the other hosts can take the roles. */
+  @Test
+  void onlyStallingHostLosesItsPrimariesWhileAllHostsAreBusy() {
+    try (CounterCluster grid = startCluster()) {
+      List<SimulatedProcess> all = grid.cluster.getProcesses();
+      long slowId = all.getFirst().getNode().getMemberId();
+      List<Long> oldIds = listPrimaryIds(all.getFirst());
+      all.forEach(process -> process.setCycleDelayNs(4_000_000));
+
+      injectStalls(grid, all.subList(0, 1));
+
+      all.stream().skip(1).forEach(process -> assertEquals(List.of(), listVerdicts(process)));
+      List<Long> newIds = listPrimaryIds(all.getFirst());
+      for (int index = 0; index < oldIds.size(); index++) {
+        assertEquals(oldIds.get(index) != slowId, oldIds.get(index).equals(newIds.get(index)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {90, 100, 150, 300})
+  void updatesApplyWhileEveryLinkIsSlowerThanTheUsualLease(long delayMs) {
+    try (CounterCluster grid =
+        new CounterCluster(1, 4, builder -> builder.setLeaseDuration(null))) {
+      SimulatedProcess caller = grid.getNonReplicas().getFirst();
+      grid.cluster.getNetwork().delayPackets(Packet::isRemote, delayMs * 1_000_000);
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      for (int value = 1; value <= 10; value++) {
+        long startNs = grid.cluster.getScheduler().getNowNs();
+        grid.assertIncrementReturns(caller, value);
+        long elapsedMs = (grid.cluster.getScheduler().getNowNs() - startNs) / 1_000_000;
+        assertTrue(elapsedMs < 8 * delayMs, "elapsedMs=" + elapsedMs);
+      }
     }
   }
 

@@ -1,10 +1,10 @@
 package io.stategrid.risk;
 
 /**
- * The cutoff of the books and positions that a file creates if nobody has stated one.
+ * The cutoff of a file that may include later executions.
  *
- * @param timeMs the latest time at which the file can have been produced
- * @param uncertainUntilMs the start of the import. An execution between the two times is booked,
- *     and halts its book, because only a file's modification time says that the file lacks it.
+ * @param timeMs the stated cutoff, or else the file's modification time or the start of its export
+ * @param uncertainUntilMs the end of the export, or without a stated cutoff the start of the
+ *     import. An execution between the two times is booked, and halts its book.
  */
 public record AssumedCutoff(long timeMs, long uncertainUntilMs) {}

@@ -72,7 +72,11 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
   }
 
   public static BookLoad beginReplacement(long cutoffMs) {
-    return encodeValues(Kind.BEGIN_REPLACEMENT, cutoffMs);
+    return beginReplacement(new AssumedCutoff(cutoffMs, 0));
+  }
+
+  public static BookLoad beginReplacement(AssumedCutoff cutoff) {
+    return encodeValues(Kind.BEGIN_REPLACEMENT, cutoff.timeMs(), cutoff.uncertainUntilMs());
   }
 
   public static BookLoad endReplacement() {
@@ -175,7 +179,7 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
         "", 0, replacesMarks ? Kind.RELOAD_POSITIONS : Kind.LOAD_POSITIONS, buffer.array());
   }
 
-  /** Gives {@code cutoff} to the positions that a result of {@link #loadPositions} creates. */
+  /** Gives {@code cutoff} to the positions that a result of {@link #loadPositions} sets. */
   public BookLoad withAssumedCutoff(AssumedCutoff cutoff) {
     ByteBuffer buffer = ByteBuffer.wrap(arguments.clone());
     buffer.position(3 * Long.BYTES).putLong(cutoff.timeMs()).putLong(cutoff.uncertainUntilMs());

@@ -94,15 +94,22 @@ record ExecutionLog(
 
   /**
    * Returns the net quantity of the executions at or after {@code cutoffMs}. Halts the book if one
-   * amends an earlier trade, which the file may reflect, or if some have expired.
+   * precedes {@code uncertainUntilMs} or amends an earlier trade, which the file may reflect, or if
+   * some have expired.
    */
-  static long sumLaterExecutions(ProcessorContext context, long instrument, long cutoffMs) {
-    return sumLaterExecutions(context, instrument, cutoffMs, () -> BookRows.haltBook(context));
+  static long sumLaterExecutions(
+      ProcessorContext context, long instrument, long cutoffMs, long uncertainUntilMs) {
+    return sumLaterExecutions(
+        context, instrument, cutoffMs, uncertainUntilMs, () -> BookRows.haltBook(context));
   }
 
   /** Runs {@code doubtHandler} instead of halting the book. */
   static long sumLaterExecutions(
-      ProcessorContext context, long instrument, long cutoffMs, Runnable doubtHandler) {
+      ProcessorContext context,
+      long instrument,
+      long cutoffMs,
+      long uncertainUntilMs,
+      Runnable doubtHandler) {
     long sum = 0;
     Row<ExecutionLog> page = context.getRow(HEAD_TABLE, instrument);
     if (!page.exists()) {
@@ -112,7 +119,7 @@ record ExecutionLog(
       for (LogEntries entries = loadEntries(page); entries.seekNextEntry(); ) {
         if (entries.getTimeMs() >= cutoffMs) {
           sum = Math.addExact(sum, entries.getQuantity());
-          if (entries.getTradeTimeMs() < cutoffMs) {
+          if (entries.getTradeTimeMs() < cutoffMs || entries.getTimeMs() < uncertainUntilMs) {
             doubtHandler.run();
           }
         }

@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.LongAccumulator;
  *     positions
  * @param earlierPositionTimeMs the earliest cutoff of a position if it precedes the book's, else 0
  * @param uncertainUntilMs if the cutoff is only the file's modification time, the start of the
- *     import: the file may include an execution between the two. Otherwise 0.
+ *     import; for an export, its end. The file may include an execution between the two. Otherwise
+ *     0.
  */
 record ImportCutoff(
     long timeMs, long importTimeMs, long epoch, long earlierPositionTimeMs, long uncertainUntilMs) {
@@ -44,9 +45,11 @@ record ImportCutoff(
   }
 
   /** Replaces the cutoff of every position of the book. */
-  static void setTimeMs(ProcessorContext context, long timeMs) {
+  static void setTimeMs(ProcessorContext context, long timeMs, long uncertainUntilMs) {
     Row<ImportCutoff> row = context.getRow(TABLE, KEY);
-    row.set(new ImportCutoff(timeMs, context.getWallTimeMs(), row.get().epoch + 1));
+    row.set(
+        new ImportCutoff(
+            timeMs, context.getWallTimeMs(), row.get().epoch + 1, 0, uncertainUntilMs));
   }
 
   /** {@code timeMs} must not precede {@link #getTimeMs}, from which statements list executions. */
@@ -138,7 +141,7 @@ record ImportCutoff(
             : BookSources.listNames(context).stream().allMatch(BookLoad::isImportSource));
   }
 
-  private static void setPositionTimeMs(
+  static void setPositionTimeMs(
       ProcessorContext context, long instrument, long timeMs, long uncertainUntilMs) {
     long epoch = context.getRow(TABLE, KEY).get().epoch;
     context

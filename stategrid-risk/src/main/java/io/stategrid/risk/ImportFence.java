@@ -116,7 +116,8 @@ final class ImportFence {
               result);
       case BEGIN_REPLACEMENT -> {
         if (!isPartial) {
-          ImportCutoff.setTimeMs(context, load.decodeCutoffMs());
+          ImportCutoff.setTimeMs(
+              context, load.decodeCutoffMs(), load.decodeInitialCutoff().uncertainUntilMs());
         } else if (load.decodeCutoffMs() < ImportCutoff.getTimeMs(context)) {
           throw new IllegalArgumentException(
               "the cutoff of a partial file must not precede the book's, which is "

@@ -16,7 +16,7 @@ final class LoadProcessors {
   /**
    * How a batch is loaded; see {@link BookLoad#loadPositions}.
    *
-   * @param assumedCutoff applies if {@code cutoffMs} is 0; null for the time of the load
+   * @param assumedCutoff null for exactly {@code cutoffMs}, or if that is 0, the time of the load
    */
   record Mode(
       boolean replacesMarks,
@@ -130,9 +130,10 @@ final class LoadProcessors {
   }
 
   static void flattenPosition(ProcessorContext context, long instrument) {
+    ImportCutoff cutoff = ImportCutoff.getCutoff(context, instrument);
     long quantity =
         ExecutionLog.sumLaterExecutions(
-            context, instrument, ImportCutoff.getCutoff(context, instrument).timeMs());
+            context, instrument, cutoff.timeMs(), cutoff.uncertainUntilMs());
     PositionRows.importQuantity(context, context.getRow(Position.TABLE, instrument), quantity);
   }
 
@@ -145,7 +146,7 @@ final class LoadProcessors {
       long quantity =
           Math.addExact(
               items.getLong(offset + Long.BYTES),
-              ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs, () -> {}));
+              ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs, 0, () -> {}));
       boolean hasQuantity = position.exists() && !position.getBoolean(Position.MARK_ONLY);
       changedCount += hasQuantity && position.getLong(Position.QUANTITY) != quantity ? 1 : 0;
     }
@@ -177,11 +178,14 @@ final class LoadProcessors {
       long quantity = items.getLong();
       long markPrice = items.getLong();
       if (cutoffMs != 0) {
+        long uncertainUntilMs = assumedCutoff == null ? 0 : assumedCutoff.uncertainUntilMs();
         if (mode.isPartial()) {
-          ImportCutoff.setPositionTimeMs(context, instrument, cutoffMs);
+          ImportCutoff.setPositionTimeMs(context, instrument, cutoffMs, uncertainUntilMs);
         }
         quantity =
-            Math.addExact(quantity, ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs));
+            Math.addExact(
+                quantity,
+                ExecutionLog.sumLaterExecutions(context, instrument, cutoffMs, uncertainUntilMs));
         if (position.exists()
             && !position.getBoolean(Position.MARK_ONLY)
             && position.getLong(Position.QUANTITY) != quantity) {

@@ -24,7 +24,8 @@ final class TradeProcessors {
    * @param uncounted unused
    * @param orderHash the low bits of a reported trade's {@link OrderReport#venueOrderId}, or the
    *     hash of a {@link TradeArguments#orderId}; 0 for none
-   * @param sequence unused
+   * @param sequence the time of a trade that no source has reported. Earlier releases stored 0 or a
+   *     book's counter, which precede every cutoff.
    * @param timeMs the venue's time of the execution; 0 unless a source has reported it
    * @param reportedQuantity the signed quantity of that report
    * @param amendmentTimeMs the venue's time of the newest bust or correction, or 0
@@ -71,6 +72,7 @@ final class TradeProcessors {
   static final BooleanField<Trade> LACKS_ORDER = SCHEMA.getBooleanField("lacksOrder");
   static final BytesField<Trade> VERSIONS = SCHEMA.getBytesField("versions");
   static final BooleanField<Trade> GRANTED = SCHEMA.getBooleanField("granted");
+  private static final LongField<Trade> TRADE_TIME_MS = SCHEMA.getLongField("sequence");
   private static final BooleanField<Trade> HAS_LEGS = SCHEMA.getBooleanField("hasLegs");
 
   /** For a processor that does not know the retention: any declared one is at least this long. */
@@ -119,13 +121,8 @@ final class TradeProcessors {
         BookRows.writeLimitSequence(limit, sequence);
       }
       long grantTimeMs = addToOrder(context, arguments, instrument, quantity, false, sequence);
-      long change =
-          TradeTimes.recordTrade(
-              context,
-              instrument,
-              quantity,
-              arguments.getLong(TradeArguments.TIME_MS),
-              grantTimeMs);
+      long timeMs = arguments.getLong(TradeArguments.TIME_MS);
+      long change = TradeTimes.recordTrade(context, instrument, quantity, timeMs, grantTimeMs);
       PositionRows.addTrade(
           context, position, change, arguments.getLong(TradeArguments.PRICE), sequence);
       checkUndeclaredLeg(context, arguments, change, sequence);
@@ -133,6 +130,7 @@ final class TradeProcessors {
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
       trade.setInt(ORDER_HASH, orderHash);
+      trade.setLong(TRADE_TIME_MS, timeMs != 0 ? timeMs : context.getWallTimeMs());
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -168,11 +166,11 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
+      long timeMs = arguments.getLong(TradeArguments.TIME_MS);
+      // A trade of unknown time may precede any cutoff.
+      long tradeTimeMs = timeMs != 0 ? timeMs : Math.max(1, trade.getLong(TRADE_TIME_MS));
       ImportCutoff.recordUntimedExecution(
-          context,
-          instrument,
-          Math.negateExact(quantity),
-          arguments.getLong(TradeArguments.TIME_MS));
+          context, instrument, Math.negateExact(quantity), tradeTimeMs);
       PositionRows.addTrade(
           context,
           position,

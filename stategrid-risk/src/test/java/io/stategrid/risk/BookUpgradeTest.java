@@ -324,7 +324,7 @@ class BookUpgradeTest extends BookFixture {
     OrderReport trade = createTrade("a", "1", 30);
     OrderReport bust = createAmendment(ReportType.BUST, "2", "1", 30);
     reconcileBook(trade, bust);
-    runInBook(context -> ExecutionLog.sumLaterExecutions(context, INSTRUMENT, bust.timeMs()));
+    runInBook(context -> ExecutionLog.sumLaterExecutions(context, INSTRUMENT, bust.timeMs(), 0));
     assertEquals(RiskStatus.HALTED, reserveAmount(1));
   }
 

@@ -159,7 +159,7 @@ class ExecutionLogTest extends BookFixture {
     runInBook(context ->
         quantity.set(
             ExecutionLog.sumLaterExecutions(
-                context, INSTRUMENT, cutoffMs, () -> isDoubtful.set(true))));
+                context, INSTRUMENT, cutoffMs, 0, () -> isDoubtful.set(true))));
     return new Sum(quantity.get(), isDoubtful.get());
   }
 }

@@ -38,6 +38,22 @@ class TradeTimesTest extends BookFixture {
     assertEquals(APPLIED, checkBook());
   }
 
+  /** The trade is untimed, timed or unknown. Its bust has no time. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "-1, true", "0, false", "1, false"})
+  void importHaltsBookOnlyIfBustedTradeMayPrecedeCutoff(int timeFactor, boolean isBeforeCutoff) {
+    long earlierTimeMs = book.getWallTimeMs();
+    if (timeFactor >= 0) {
+      applyTimedTrade("", 80, timeFactor * book.getWallTimeMs());
+    }
+    book.advanceTime(Duration.ofSeconds(1));
+    long timeMs = isBeforeCutoff ? book.getWallTimeMs() : earlierTimeMs;
+    updateBook(MODEL.getBustProcessor(), new TradeArguments(INSTRUMENT, 80, 1, "1", ""));
+
+    assertEquals(isBeforeCutoff ? -80 : 0, sumLaterExecutions(timeMs));
+    assertEquals(isBeforeCutoff ? RiskStatus.HALTED : APPLIED, checkBook());
+  }
+
   @Test
   void booksReportedFillAndItsBustIfVenueClockIsBehind() {
     reconcileBook();
@@ -234,7 +250,7 @@ class TradeTimesTest extends BookFixture {
   /** Returns what an import with this cutoff adds to its file. */
   private long sumLaterExecutions(long timeMs) {
     long[] sum = {0};
-    runInBook(context -> sum[0] = ExecutionLog.sumLaterExecutions(context, INSTRUMENT, timeMs));
+    runInBook(context -> sum[0] = ExecutionLog.sumLaterExecutions(context, INSTRUMENT, timeMs, 0));
     return sum[0];
   }
 }

@@ -66,6 +66,14 @@ final class FieldReader {
     return text.isEmpty() || isDash(text) || PLACEHOLDER.matcher(text).matches();
   }
 
+  static boolean isSubtotalLabel(String text) {
+    return SUBTOTAL.matcher(text).matches();
+  }
+
+  static boolean hasTotalWord(String text) {
+    return TOTAL.matcher(text).matches();
+  }
+
   private static boolean isDash(String text) {
     return !text.isEmpty()
         && !Character.isLetterOrDigit(text.charAt(text.length() - 1))
@@ -126,7 +134,7 @@ final class FieldReader {
         || text.indexOf(REPLACEMENT_CHARACTER) >= 0
         || text.startsWith("=")
         || text.equalsIgnoreCase(title.text())
-        || (SUBTOTAL.matcher(text).matches()
+        || (isSubtotalLabel(text)
             && (column == Column.BOOK || text.indexOf(' ') > 0)
             && lacksFigure(record, Column.MARK_PRICE))) {
       throw createError(record, title, describeSyntaxError(title, text, DecimalSeparator.POINT));

@@ -114,6 +114,12 @@ final class HoldingReader {
               : instrumentsByName.get(name);
     }
     Instrument defined = earlier != null ? earlier : known.instrumentsByName().get(name);
+    if (defined == null
+        && !isExport
+        && text.indexOf(' ') > 0
+        && FieldReader.isSubtotalLabel(text)) {
+      throw fields.createError(record, Column.INSTRUMENT, "marks a subtotal; remove the row");
+    }
     ColumnTitle valueTitle = findTitle(record, valueTitles);
     BigDecimal value = valueTitle == null ? null : fields.readDecimal(record, valueTitle);
     boolean derivesValues = format.derivesPrices && value != null;
@@ -131,7 +137,8 @@ final class HoldingReader {
     boolean isCash =
         derivesValues && value != null && quantity.signum() == 0 && value.signum() != 0;
     if (isCash) {
-      quantity = Objects.requireNonNull(value);
+      value = check.applySide(record, Objects.requireNonNull(value));
+      quantity = value;
       price = BigDecimal.ONE;
     }
     MarketValue marketValue =
@@ -461,6 +468,13 @@ final class HoldingReader {
         && (derivesPrice
             || (value.matchesRoundedPrice(factor) && (isNamed || !value.matchesPrice(factor))))) {
       price = value.computePrice(factor, instrument.priceDecimalPlaces());
+      // A negative price must be stated. It would otherwise turn an unsigned short into a long.
+      if (price.signum() != 0 && (price.signum() < 0) != (value.price().signum() < 0)) {
+        throw fields.createError(
+            record,
+            title,
+            "has the other sign than the quantity and the price imply; give each its sign");
+      }
       if (!isNamed
           && !new MarketValue(value.value(), value.quantity(), price).matchesPrice(factor)) {
         throw fields.createIgnorableError(

@@ -64,7 +64,21 @@ final class PositionCheck {
 
   /** Returns the row's quantity, negative for a short position. */
   BigDecimal readQuantity(CsvRecord record) {
-    BigDecimal quantity = fields.readDecimal(record, Column.QUANTITY);
+    return readSide(record, fields.readDecimal(record, Column.QUANTITY));
+  }
+
+  /** Returns the value of a row without a quantity, negative if its side is short. */
+  BigDecimal applySide(CsvRecord record, BigDecimal value) {
+    if (fields.isEmpty(record, Column.SIDE)) {
+      return value;
+    }
+    if (!readIsBuy(layout, fields, record)) {
+      return value.abs().negate();
+    }
+    return readSide(record, value);
+  }
+
+  private BigDecimal readSide(CsvRecord record, BigDecimal quantity) {
     int sign = quantity.signum();
     if (sign == 0 || !layout.importedTitles().containsKey(Column.SIDE)) {
       return quantity;

@@ -3,6 +3,7 @@ package io.stategrid.cli.csv;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,11 +22,17 @@ final class TotalsCheck {
   private final FieldReader fields;
   private final List<ColumnTitle> summedTitles;
   private final BigDecimal[] columnSums;
+  private final boolean isExport;
+
+  /** The positions whose names have a word such as "Total". */
+  private final List<CsvRecord> labelledRows = new ArrayList<>();
+
   private @Nullable CsvRecord totalRow;
 
   TotalsCheck(CsvLayout layout, FieldReader fields) {
     this.layout = layout;
     this.fields = fields;
+    isExport = layout.hasColumn(Column.PRICE_DECIMAL_PLACES);
     summedTitles =
         layout.titles().stream()
             .filter(title ->
@@ -51,6 +58,9 @@ final class TotalsCheck {
   /** Keeps {@code record} and returns true if it is the total row. */
   boolean acceptTotalRow(CsvRecord record) {
     if (!isTotalRow(record)) {
+      if (!isExport && FieldReader.hasTotalWord(layout.getField(record, Column.INSTRUMENT))) {
+        labelledRows.add(record);
+      }
       return false;
     }
     if (totalRow != null) {
@@ -74,6 +84,9 @@ final class TotalsCheck {
             .forEachOrdered(record -> errors.runCheck(record, () -> addToSums(record)));
       }
     }
+    if (row == null && file.rowCount() > 2) {
+      labelledRows.forEach(record -> errors.runCheck(record, () -> checkNotSum(record, totals)));
+    }
     for (ColumnTitle title : layout.titles()) {
       BigDecimal actual =
           switch (title.column()) {
@@ -95,15 +108,32 @@ final class TotalsCheck {
     }
   }
 
+  private void checkNotSum(CsvRecord record, ControlTotals totals) {
+    if (fields.lacksFigure(record, Column.QUANTITY)) {
+      return;
+    }
+    BigDecimal quantity = fields.readDecimal(record, Column.QUANTITY);
+    if (quantity.signum() != 0 && quantity.add(quantity).compareTo(totals.quantity()) == 0) {
+      throw fields.createError(
+          record,
+          Column.INSTRUMENT,
+          "has the sum of the other rows' quantities; if it is a total, remove its price. If it is"
+              + " a position, add a total row");
+    }
+  }
+
   private boolean isTotalRow(CsvRecord record) {
     if (isLabel(layout.getField(record, Column.BOOK))) {
       return true;
     }
     // A position has a price, and TOTAL and SUM are tickers too.
-    if (!fields.lacksFigure(record, Column.MARK_PRICE) || !layout.hasColumn(Column.QUANTITY)) {
+    String instrument = layout.getField(record, Column.INSTRUMENT);
+    if (!layout.hasColumn(Column.QUANTITY)) {
       return false;
     }
-    String instrument = layout.getField(record, Column.INSTRUMENT);
+    if (!fields.lacksFigure(record, Column.MARK_PRICE)) {
+      return !isExport && instrument.indexOf(' ') > 0 && isAnyLabel(instrument);
+    }
     if (isAnyLabel(instrument) && !instrument.equals("SUM") && !instrument.equals("TOTAL")) {
       return true;
     }

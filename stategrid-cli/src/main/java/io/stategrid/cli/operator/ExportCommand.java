@@ -64,7 +64,9 @@ public final class ExportCommand extends ClusterCommand {
     List<Book> books = new ArrayList<>();
     PositionFile file;
     ControlFile controls;
-    Instant startTime;
+    // An execution that the venue has reported by now is booked while this process joins.
+    Instant startTime = Instant.now();
+    Instant endTime;
     try (ClusterConnection connection = openConnection();
         var _ = startStep("Reading the books")) {
       Grid grid =
@@ -74,7 +76,7 @@ public final class ExportCommand extends ClusterCommand {
                   .flatMap(List::stream)
                   .distinct()
                   .toArray(Table<?>[]::new));
-      startTime = Instant.now().minus(connection.getMaxReadSkew());
+      startTime = startTime.minus(connection.getMaxReadSkew());
       Map<Integer, Optional<MarkClock>> clocks = new HashMap<>();
       StoredBooks.scanBooks(
           grid,
@@ -93,6 +95,7 @@ public final class ExportCommand extends ClusterCommand {
               books.add(copyBook(grid, stored, clock.orElse(null)));
             }
           });
+      endTime = Instant.now().plus(connection.getMaxReadSkew());
       awaitChecks(0);
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
       List<Long> controlledBooks =
@@ -122,7 +125,7 @@ public final class ExportCommand extends ClusterCommand {
       // After a crash, the new positions must not have an earlier export's limits beside them.
       Files.deleteIfExists(ControlFile.getPath(path));
       PositionWriter.writeFile(path, file, controls == null ? 0 : controls.computeDigest());
-      MarkTimeFile.writeFile(path, file);
+      MarkTimeFile.writeFile(path, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1);
     }
     output.println("Exported " + file.describeTotals());
     output.printf("The export began at %s.%n", startTime.truncatedTo(ChronoUnit.MILLIS));

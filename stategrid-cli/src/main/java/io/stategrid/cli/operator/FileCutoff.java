@@ -37,6 +37,8 @@ final class FileCutoff {
   private final Instant startTime;
   private Instant asOf;
   private Instant fileTime = Instant.MAX;
+  private long exportStartTimeMs = Long.MAX_VALUE;
+  private long exportEndTimeMs;
   private Duration executionRetention = Duration.ZERO;
 
   FileCutoff(@Nullable String asOfText, boolean assumesFillsLogged) {
@@ -49,6 +51,17 @@ final class FileCutoff {
 
   void setFileTime(Instant lastModifiedTime) {
     fileTime = lastModifiedTime.plus(FILE_TIME_PRECISION);
+  }
+
+  /** Records that the file is an export, which has read each book at some time in this interval. */
+  void setExportTimes(long startTimeMs, long endTimeMs) {
+    exportStartTimeMs = startTimeMs;
+    exportEndTimeMs = endTimeMs;
+  }
+
+  /** Returns {@code --as-of}, and the time until which an export may include later executions. */
+  AssumedCutoff getStatedCutoff() {
+    return new AssumedCutoff(getTimeMs(), exportEndTimeMs);
   }
 
   void setExecutionRetention(Duration retention) {
@@ -90,7 +103,8 @@ final class FileCutoff {
   AssumedCutoff assumeCutoff(long firstStartTimeMs) {
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(fileTime.toEpochMilli(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
+        Math.clamp(Math.min(getFileTimeMs(), exportStartTimeMs), earliestTimeMs, firstStartTimeMs),
+        firstStartTimeMs);
   }
 
   /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */

@@ -145,6 +145,11 @@ public final class ImportCommand extends ClusterCommand {
     }
     cutoff.setFileTime(Files.getLastModifiedTime(path).toInstant());
     MarkTimeFile markTimes = MarkTimeFile.readFile(path);
+    if (markTimes.endTimeMs() != 0) {
+      cutoff.setExportTimes(markTimes.startTimeMs(), markTimes.endTimeMs());
+    } else if (dropsHistory) {
+      cutoff.setExportTimes(cutoff.getFileTimeMs(), cutoff.getFileTimeMs());
+    }
     controlFile = ControlFile.findFile(path);
     if (controlFile != null && !controlFile.matchesFile(path)) {
       output.printf(
@@ -362,7 +367,8 @@ public final class ImportCommand extends ClusterCommand {
     run.takeStep(grid, overwrites ? ImportStep.Kind.CHECK : ImportStep.Kind.CONFIRM_FILE);
     if (cutoffMs != 0) {
       // From here on, no execution before the cutoff creates a position that the scan misses.
-      run.applyToBooks(grid, positionBooks, BookLoad.beginReplacement(cutoffMs), _ -> false);
+      run.applyToBooks(
+          grid, positionBooks, BookLoad.beginReplacement(cutoff.getStatedCutoff()), _ -> false);
       if (!isPartial) {
         comparison.updateOmittedPositions(compareFile(grid, file, options));
       }
@@ -387,7 +393,8 @@ public final class ImportCommand extends ClusterCommand {
     for (long book : plan.comparison().awaitLimits(restoredBooks)) {
       new RiskControls(grid).haltScope(RiskScope.ofBook(book), Halt.IMPORT_REASON, false);
     }
-    AssumedCutoff assumedCutoff = cutoff.assumeCutoff(plan.claim().startTimeMs());
+    AssumedCutoff assumedCutoff =
+        cutoffMs != 0 ? cutoff.getStatedCutoff() : cutoff.assumeCutoff(plan.claim().startTimeMs());
     // A cluster's own export lacks the executions that the cluster lacks, so it shows no cutoff.
     List<Book> statedBooks =
         plan.positionBooks().stream().filter(book -> !plan.comparison().isOwnExport(book)).toList();
@@ -454,7 +461,9 @@ public final class ImportCommand extends ClusterCommand {
       output.printf(
           "Without --as-of, %d new books are as of %s, %s.%n",
           ids.size(),
-          cutoff.timeMs() == cutoff.uncertainUntilMs() ? "now" : "the file's last modification",
+          cutoff.timeMs() == cutoff.uncertainUntilMs()
+              ? "now"
+              : "the file's last modification or export",
           Instant.ofEpochMilli(cutoff.timeMs()));
     }
     return books.stream().filter(book -> ids.contains(book.getId())).toList();
@@ -474,8 +483,9 @@ public final class ImportCommand extends ClusterCommand {
         Instant.ofEpochMilli(cutoff.getTimeMs()));
     if (!booksHaltedByCutoff.isEmpty()) {
       output.printf(
-          "These books are halted: %s. An import halts a book if a trade before --as-of was"
-              + " amended after it, or if later executions have expired.%n",
+          "These books are halted: %s. An import halts a book if a trade before --as-of was amended"
+              + " after it, if an export may include a later one, or if later executions have"
+              + " expired.%n",
           FileComparison.formatNames(new Registry(grid), booksHaltedByCutoff));
     }
   }

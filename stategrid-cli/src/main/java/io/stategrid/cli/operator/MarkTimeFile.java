@@ -9,15 +9,21 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * When an export's marks and FX rates were set, so that their import does not renew them. It is
- * beside the position file, because two exports of the same values must be equal.
+ * When an export was read, and when its marks and FX rates were set, so that their import does not
+ * renew them. It is beside the position file, because two exports of the same values must be equal.
  *
  * @param positionChecksum that of the position file
+ * @param startTimeMs the export includes every execution before this time
+ * @param endTimeMs it includes none after this time
  * @param timesMsByBook the wall time of each book's oldest valid mark
  */
 record MarkTimeFile(
-    long positionChecksum, Map<String, Long> timesMsByBook, Map<String, Long> timesMsByCurrency) {
-  static final MarkTimeFile NONE = new MarkTimeFile(0, Map.of(), Map.of());
+    long positionChecksum,
+    long startTimeMs,
+    long endTimeMs,
+    Map<String, Long> timesMsByBook,
+    Map<String, Long> timesMsByCurrency) {
+  static final MarkTimeFile NONE = new MarkTimeFile(0, 0, 0, Map.of(), Map.of());
 
   static Path getPath(Path positionFile) {
     return positionFile.resolveSibling(positionFile.getFileName() + ".marks.json");
@@ -41,7 +47,8 @@ record MarkTimeFile(
     file.names().getExportedRateTimesMs().replaceAll(timesMsByCurrency::getOrDefault);
   }
 
-  static void writeFile(Path positionFile, PositionFile content) throws IOException {
+  static void writeFile(Path positionFile, PositionFile content, long startTimeMs, long endTimeMs)
+      throws IOException {
     Map<String, Long> timesMsByBook = new TreeMap<>();
     content.books().stream()
         .filter(book -> book.getExportedMarkTimeMs() != 0)
@@ -56,6 +63,10 @@ record MarkTimeFile(
     ControlFile.writeJson(
         getPath(positionFile),
         new MarkTimeFile(
-            ExportFiles.computeChecksum(positionFile), timesMsByBook, timesMsByCurrency));
+            ExportFiles.computeChecksum(positionFile),
+            startTimeMs,
+            endTimeMs,
+            timesMsByBook,
+            timesMsByCurrency));
   }
 }

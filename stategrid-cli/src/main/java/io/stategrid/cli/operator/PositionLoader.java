@@ -60,7 +60,7 @@ final class PositionLoader {
    * @param overwrites whether to replace the values that the comparison has found to differ
    * @param elapsedSeconds the time since an interrupted run of this import began, or 0
    * @param cutoffMs the cutoff as of which quantities are replaced, or 0 to replace none
-   * @param assumedCutoff that of the positions which are created if {@code cutoffMs} is 0
+   * @param assumedCutoff that of the positions which are created or replaced
    * @param fileTimeMs see {@link MarkTimes#fileTimeMs}
    * @throws GridException if a load fails, or either a load or a fill may have created a position
    */

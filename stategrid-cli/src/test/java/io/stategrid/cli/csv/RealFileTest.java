@@ -40,6 +40,8 @@ class RealFileTest {
           Ticker,Name,Qty,Mark;X,Big,1,2;-,Cash,3,1|--book=F;--column=instrument=Ticker;--column=instrument=Name|F X 1 2.0000 2.0000;F Cash 3 1.0000 3.0000
           Ticker,Venue,Qty,Mark;X,N,1,2;X,L,3,1|--book=5;--column=instrument=Ticker;--column=instrument=Venue;--join-instrument-columns|5 X N 1 2.0000 2.0000;5 X L 3 1.0000 3.0000
           @,Multiplier,Value;1,7,10,120,1000,1200000|--instrument-names|1 7 10 120.0000 1200000.0000
+          @;1,A,100,150;1,B,-300,400;1,Grand Total,-200,550||1 A 100 150.0000 15000.0000;1 B -300 400.0000 -120000.0000
+          @,Side,MV;1,X,1,5,Long,5;1,Cash,,,Short,70|--derive-prices|1 X 1 5.0000 5.0000;1 Cash -70 1.0000 -70.0000
           @;1,ES,2,5912.25|--multiplier=ES=50|1 ES 2 5912.2500 591225.0000
           @,Ccy,FXRateToBase,Value;1,SAP,10,€200,EUR,1.1,2000;1,BMW,1,100,EUR,1.1,110|--base-currency=USD|1 SAP 10 200.0000 2200.0000;1 BMW 1 100.0000 110.0000
           @,Ccy;1,VOD,100,72.5,GBp|--base-currency=usd;--fx-rate=GBP=1.25|1 VOD 100 72.5000 90.6250
@@ -89,6 +91,13 @@ class RealFileTest {
       quoteCharacter = '`',
       textBlock =
           """
+          @,MV;1,A,100,150,15000;1,A Total,100,150,15000||marks a subtotal
+          @;1,A,100,150;1,B,-300,400;1,TOTAL,-200,550||has the sum of the other rows' quantities
+          @;1,A,100,150;1,B,-300,400;1,Total Equities,-200,550||has the sum of the other rows' quantities
+          @;1,A,100,150;1,B,-300,400;1,Grand Total,-201,550||quantity=-201 is declared
+          @,Type,MV;1,X,1000,150,Equity,-150000|--derive-prices|has the other sign
+          book,instrument,qty,MV;1,X,1000,-150000|--derive-prices|has the other sign
+          @,Side,MV;1,Cash,,,Long,-7|--derive-prices|contradicts quantity=-7
           @;1,X,1,1|--column=limit=Max|has no column "Max"
           @;1,X,1,1|--column=colour=1|must be MEANING=TITLE
           @;1,X,1,1|--book=A|--book needs a file without a book column

@@ -23,12 +23,16 @@ import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an import makes of the age of marks, and of books whose export may be wrong. */
 @Timeout(120)
@@ -152,6 +156,44 @@ final class ExportStateTest {
     other.runCommand("import", export).assertMatches(1, "--drop-orders-and-executions");
     other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
     other.runCommand("reconcile").assertMatches(1, "book=1: it is halted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void executionDuringExportHaltsImportedBook(boolean hasCutoff, boolean isDuringExport)
+      throws IOException {
+    cluster.runCommand("export", export).assertMatches(0);
+    MarkTimeFile times = MarkTimeFile.readFile(export);
+    String cutoff = "--as-of=" + Instant.ofEpochMilli(times.startTimeMs());
+    other.runCommand("import", export, hasCutoff ? cutoff : "--name=plain").assertMatches(0);
+
+    bookTrade(other, isDuringExport ? times.endTimeMs() - 1 : System.currentTimeMillis());
+
+    assertEquals(105, readPosition(other).quantity());
+    other.runCommand("reconcile").assertMatches(isDuringExport ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--partial", "--name=whole"})
+  void overwriteHaltsBookWhoseExportMayIncludeLoggedExecution(String option) throws IOException {
+    Instant cutoff = Instant.now().plusMillis(1);
+    bookTrade(cluster, cutoff.toEpochMilli() + 1);
+    cluster.runCommand("export", export).assertMatches(0);
+
+    cluster
+        .runCommand("import", export, "--overwrite", "--as-of=" + cutoff, option)
+        .assertMatches(0, "These books are halted");
+  }
+
+  private static void bookTrade(OperatedCluster target, long timeMs) {
+    target
+        .members
+        .getMember(0)
+        .update(
+            OperatedCluster.MODEL.getTradeProcessor(),
+            1,
+            new TradeArguments(7, 5, 10_0000, "e1", "", timeMs))
+        .getValueOrThrow();
   }
 
   @Test

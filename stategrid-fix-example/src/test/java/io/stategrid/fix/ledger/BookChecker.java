@@ -5,10 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.PartitionInfo;
-import io.stategrid.risk.SourceLags;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -16,8 +12,12 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.SourceLags;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reserves and reads as any trading process does, and compares the rows with the ledger. */
 final class BookChecker {
@@ -77,7 +77,8 @@ final class BookChecker {
       assertEquals(RiskStatus.UNRECONCILED, status, refusal);
       Await.waitUntil("the end of " + refusal, REFUSAL_TIMEOUT, () -> isGranting(book));
       assertTrue(
-          SourceLags.readLagNumber(grid, book.id, source) > endedLagNumbers.getOrDefault(book.id, 0L)
+          SourceLags.readLagNumber(grid, book.id, source)
+                  > endedLagNumbers.getOrDefault(book.id, 0L)
               || !listEpochs().equals(initialEpochs),
           refusal + " follows neither a notice of a lag nor a change of a replica set");
     }

@@ -169,6 +169,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 472 | [drop copies kept a long statement from completing](bug-472-drop-copies-starve-statement.md) |
 | 480 | [A round trip of 200 ms stopped every update](bug-480-lease-below-round-trip.md) |
 | 481 | [The runner called a run clean in which nothing was acknowledged](bug-481-runner-hides-outages.md) |
+| 540 | [Release 0.4 opened the data of 0.5, and booked a resent fill twice](bug-540-previous-release-opens-later-data.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

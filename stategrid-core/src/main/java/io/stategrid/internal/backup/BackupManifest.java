@@ -32,7 +32,10 @@ public record BackupManifest(
   /** The most bytes of one block. */
   static final int MAX_BLOCK_LENGTH = 1 << 20;
 
-  private static final int FORMAT_VERSION = 1;
+  /** Raise it also when an earlier release would misread the rows of the risk model. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final long MAGIC =
       ByteBuffer.wrap("SGBACKUP".getBytes(StandardCharsets.US_ASCII))
           .order(ByteOrder.LITTLE_ENDIAN)
@@ -107,10 +110,10 @@ public record BackupManifest(
       throw new GridException(path + " is damaged or truncated: its checksum does not match");
     }
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new GridException(
-          "%s has formatVersion=%d, but this release reads only %d; use a later release"
-              .formatted(path, formatVersion, FORMAT_VERSION));
+          "%s has formatVersion=%d, but this release reads only %d to %d; use a later release"
+              .formatted(path, formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     try {
       return new BackupManifest(

@@ -34,12 +34,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Every release reads these files first and refuses a version that it does not know, so the
- * version stands for all formats of the directory. Raise it when any of them changes.
+ * version stands for all formats of the directory. Raise it when any of them changes, or when an earlier release would misread the rows of the risk model.
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);
-  private static final int FORMAT_VERSION = 5;
-  private static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, FORMAT_VERSION);
+  private static final int FORMAT_VERSION = 6;
+  private static final List<Integer> READABLE_VERSIONS = List.of(1, 2, 4, 5, FORMAT_VERSION);
   private static final int VERSION_OFFSET = 4;
   private static final int SEQUENCE_OFFSET = 8;
   private static final int LENGTH_OFFSET = 16;

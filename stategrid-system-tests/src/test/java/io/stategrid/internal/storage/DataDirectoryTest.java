@@ -201,21 +201,22 @@ class DataDirectoryTest {
   @ValueSource(strings = {"node-1", "manifest-0"})
   void refusesUnknownFormatVersion(String fileName) {
     machine.startProcess(config).close();
-    machine.setFormatVersion(6, fileName);
+    machine.setFormatVersion(7, fileName);
 
-    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=6");
+    machine.assertRefusedUnchanged(config, fileName + " has formatVersion=7");
   }
 
-  @Test
-  void raisesFormatVersionOfBothNodeFilesDurablyBeforeAnyAppend() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5})
+  void raisesFormatVersionOfBothNodeFilesDurablyBeforeAnyAppend(int releasedVersion) {
     saveOneReplica(0);
-    machine.setFormatVersion(1, "node-0", "node-1", "manifest-0", "manifest-1");
+    machine.setFormatVersion(releasedVersion, "node-0", "node-1", "manifest-0", "manifest-1");
 
     machine.startProcess(config);
     machine.disk.losePower();
 
-    assertEquals(5, machine.readFile("node-0").getInt(4));
-    assertEquals(5, machine.readFile("node-1").getInt(4));
+    assertEquals(6, machine.readFile("node-0").getInt(4));
+    assertEquals(6, machine.readFile("node-1").getInt(4));
     assertEquals(7, machine.startProcess(config).getReplica(0).getLastIndex());
   }
 

@@ -170,6 +170,10 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 480 | [A round trip of 200 ms stopped every update](bug-480-lease-below-round-trip.md) |
 | 481 | [The runner called a run clean in which nothing was acknowledged](bug-481-runner-hides-outages.md) |
 | 540 | [Release 0.4 opened the data of 0.5, and booked a resent fill twice](bug-540-previous-release-opens-later-data.md) |
+| 526, 527 | [A spread's summary freed legs that were not booked](bug-526-corrected-summary-frees-legs.md) |
+| 541 | [An import subtracted a bust without a time twice](bug-541-untimed-bust-subtracted-twice.md) |
+| 542 | [The import of an export doubled the fills of its first moments](bug-542-export-time-doubles-fills.md) |
+| 543, 544 | [A priced total became a position, and a short became a long](bug-543-priced-total-row.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

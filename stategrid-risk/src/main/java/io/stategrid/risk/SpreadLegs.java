@@ -81,8 +81,14 @@ final class SpreadLegs {
     row.setInt(
         LEG_COUNT,
         Math.max(row.getInt(LEG_COUNT), Math.max(report.legCount(), declaredLegs.size())));
-    if (report.type() != ReportType.TRADE) {
+    // A correction adds to the legs what it adds to the summary, as another trade would.
+    long addedQuantity =
+        report.isAmendment() ? quantityChange * report.getSide() : report.tradeQuantity();
+    if (report.isAmendment() ? addedQuantity <= 0 : report.type() != ReportType.TRADE) {
       return;
+    }
+    if (report.isSummary() && hasOnlyOldTrades(context, row.get())) {
+      row.set(new Spread(0, 0, 0, row.getInt(LEG_COUNT), false, new byte[0], 0, 0));
     }
     if (report.statementId() == 0) {
       order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
@@ -91,10 +97,10 @@ final class SpreadLegs {
       row.setLong(BOOKING_TIME_MS, context.getWallTimeMs());
     }
     int missingCount =
-        storeTrade(row, row.get(), report, getOrderQuantity(order, declaredLegs, report));
+        storeTrade(
+            row, row.get(), report, addedQuantity, getOrderQuantity(order, declaredLegs, report));
     long quantity =
-        Math.addExact(
-            order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : report.tradeQuantity());
+        Math.addExact(order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : addedQuantity);
     order.setInt(MISSING_LEG_COUNT, missingCount);
     // One leg without its offsetting leg would free headroom on the other side.
     order.setBoolean(
@@ -125,6 +131,13 @@ final class SpreadLegs {
         leg.toBuilder().setType(ReportType.TRADE).setOrder(orderId).build(),
         quantity);
     OrderRows.saveState(context, orderId, order);
+  }
+
+  /** Legs that are booked again after a bust have no summary, and must not complete a later one. */
+  private static boolean hasOnlyOldTrades(ProcessorContext context, Spread spread) {
+    return !spread.incomplete()
+        && spread.bookingTimeMs() != 0
+        && context.getWallTimeMs() - spread.bookingTimeMs() > LEG_TIMEOUT_MS;
   }
 
   private static int getLegCount(ProcessorContext context, String orderId) {
@@ -210,12 +223,12 @@ final class SpreadLegs {
 
   /** Returns the number of incomplete legs. */
   private static int storeTrade(
-      Row<Spread> row, Spread spread, OrderReport trade, long totalQuantity) {
+      Row<Spread> row, Spread spread, OrderReport trade, long addedQuantity, long totalQuantity) {
     Map<LegKey, Leg> legs = decodeLegs(spread.legs());
     if (trade.leg()) {
       legs.merge(
           new LegKey(trade.instrument(), trade.buy()),
-          new Leg(1, trade.tradeQuantity(), totalQuantity),
+          new Leg(1, addedQuantity, totalQuantity),
           (stored, added) ->
               new Leg(
                   stored.reportCount() + 1,
@@ -223,8 +236,7 @@ final class SpreadLegs {
                   added.orderQuantity()));
     }
     int summaryCount = spread.summaryCount() + (trade.leg() ? 0 : 1);
-    long quantity =
-        Math.addExact(spread.summaryQuantity(), trade.leg() ? 0 : trade.tradeQuantity());
+    long quantity = Math.addExact(spread.summaryQuantity(), trade.leg() ? 0 : addedQuantity);
     long orderQuantity = trade.leg() ? spread.orderQuantity() : totalQuantity;
     int legCount = Math.max(OrderReport.MIN_LEG_COUNT, spread.legCount());
     int missingCount = Math.max(legCount, legs.size());

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread at a price of 1, which buys one leg at a mark of 11 and sells another at 10. */
 class SpreadOrderTest extends BookFixture {
@@ -80,6 +81,50 @@ class SpreadOrderTest extends BookFixture {
     applyReport(createStatus("a", 10, 0));
     assertWorstCases(20, -20, 220);
     assertFalse(getLimit().halted());
+  }
+
+  @Test
+  void correctedSummaryStaysReservedUntilItsLegsAreCorrected() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    applyReport(createLeg(SELL_LEG, "1", 10));
+    applyReport(createLeg(BUY_LEG, "1", 10));
+    book.advanceTime(Duration.ofMillis(1));
+    OrderReport correction =
+        OrderReport.builder(ReportType.CORRECTION, INSTRUMENT, true)
+            .setOrder(ORDER_ID)
+            .setExecution(TRADE_DATE, "2", 30, 1)
+            .setReferenceId("1")
+            .setTimeMs(book.getWallTimeMs())
+            .setSummary(2, 40)
+            .build();
+
+    applyReport(correction, 30, 10);
+
+    assertWorstCases(370, 290, 870);
+  }
+
+  @Test
+  void legsWithoutSummaryDoNotCompleteLaterTrade() {
+    assertSummaryKeepsReservationAfterSurplusLegs(Duration.ofSeconds(6));
+  }
+
+  @Test
+  @ExpectedToFail("O27: legs that precede a summary by under 5 s may belong to it")
+  void legsWithoutSummaryDoNotCompleteNextTradeWithinSeconds() {
+    assertSummaryKeepsReservationAfterSurplusLegs(Duration.ofSeconds(1));
+  }
+
+  private void assertSummaryKeepsReservationAfterSurplusLegs(Duration delay) {
+    reserveSpread(40);
+    applyReport(createLeg(SELL_LEG, "1", 10));
+    applyReport(createLeg(BUY_LEG, "1", 10));
+    book.advanceTime(delay);
+    WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
+
+    applySummary("2", 10, 30);
+
+    assertEquals(before, controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
   }
 
   @Test

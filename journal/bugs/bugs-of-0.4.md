@@ -72,6 +72,10 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 261 | [A common systemd filter killed a member](bug-261-seccomp-filter.md) |
 | 262 | [Execution ids fill the row memory within a trading day](bug-262-execution-ids-fill-memory.md) |
 | 440, 471 | [An import failed after 16,000 fills since its cutoff](bug-440-import-after-many-fills.md) |
+| 520 | [After a change of the retention, a statement booked an expired trade again](bug-520-retention-change-doubles-trade.md) |
+| 590 | [A member without a copy of the positions reserved before the upgrade's count](bug-590-order-before-upgrade-count.md) |
+| 591 | [Pending drop copies blocked the renewals of a book with many sources](bug-591-copies-exceed-row-limit.md) |
+| 592 | [A blocking order check forwarded one read after another](bug-592-sum-forwards-reads-in-sequence.md) |
 | 263 | [At a full row memory, fills were rejected, releases repeated without end, and allowances kept accepting](bug-263-orders-at-full-row-memory.md) |
 | 264 | [an allowance stops refilling after 9.2e14 currency units](bug-264-allowance-total-exhausted.md) |
 | 264 | [A moment of full shared memory disqualifies a process as the writer for good](bug-264-full-shared-memory-disqualifies-writer.md) |

@@ -1,14 +1,16 @@
 # Leads after the work on speed
 
-Independent, model-run testing and measurement left these. None is traced.
+Independent, model-run testing and measurement left these. Those from runs are not traced.
 
 ## From reading the code
 
-| Lead | Possible effect |
+All three were real, and are fixed.
+
+| Lead | Bug |
 | --- | --- |
-| After `set-retention` shortens the execution ids' retention, running members keep their windows of 2.3 hours. | An id that is reused soon after the new retention is taken for a duplicate. Below about 80 minutes, an id could expire up to 1 s early. |
-| A member that copies no positions skips the join's count of positions without a mark. | It can reserve before another member has finished that upgrade. |
-| `PendingCopies` compares 128 drop copies with every source in one update. | With 15 to 30 sources, that exceeds the 4,096 rows of an update. |
+| After `set-retention`, running members kept their windows of execution ids. | [520](bug-520-retention-change-doubles-trade.md), which also booked trades twice |
+| A member that copies no positions skipped the join's count of positions without a mark. | [590](bug-590-order-before-upgrade-count.md) |
+| `PendingCopies` compared 128 drop copies with every source in one update. | [591](bug-591-copies-exceed-row-limit.md) |
 
 Not tried on real processes: `LagMonitor` under a backlog, the fixes of O27 and O28, and the placement rule under saturation.
 

@@ -40,7 +40,7 @@ Three rules keep the shortcut "above the stream, so new" exact. Each has a mutan
 3. A stream never takes the key of an earlier release's row.
 
 A window's row is renewed at most once a second. That relies on the 200 ppm by which the grid outlasts a retention; `PartitionTimeTest` now checks it.
-If `set-retention` shortens the retention of running members to under 83 minutes, an id can expire up to 1 s early until they restart.
+Windows follow [the retention in force](../bugs/bug-520-retention-change-doubles-trade.md).
 
 ## Figures
 
@@ -88,7 +88,7 @@ The retention of 7 days with trading on all seven would need 53 GiB for random i
 Rejected on paper:
 
 - **A table for each period.** Every fill would search at least eight.
-- **Ages by the partition clock.** A step of a wall clock can lengthen them, so ids would expire early. A processor also does not see `set-retention`.
+- **Ages by the partition clock.** A step of a wall clock can lengthen them, so ids would expire early.
 - **A log record that appends to a row.** It would remove the delta rows and most log bytes. But replay over a fuzzy snapshot, patches and write batches all rely on whole rows.
 - **A B-tree.** It adapts to every form, but each fill would copy four or five long rows.
 

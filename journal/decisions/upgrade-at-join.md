@@ -16,7 +16,7 @@ The options were compared by reasoning; only the last was built.
 The core gained `GridConfig.Builder.addJoinHook`, which knows no trading term. `stategrid member` runs the hooks too. One cluster value ends the work, so a later join reads only that value.
 Until then, a member that joins needs the heap for one partition's positions, as any scan does.
 
-A member that does not copy the positions publishes the guard, and leaves the rest to one that does. A program that registers the processors one by one, without `registerWith`, relies on the other members.
+A member that does not copy the positions publishes the guard, and leaves the rest to one that does; meanwhile [each book counts its own](../bugs/bug-590-order-before-upgrade-count.md). A program that registers the processors one by one, without `registerWith`, relies on the other members.
 A restored cluster has no cluster values, so it repeats the upgrade, which a backup of 0.4 needs.
 
 ## Evidence

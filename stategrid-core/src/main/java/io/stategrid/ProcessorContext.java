@@ -1,5 +1,7 @@
 package io.stategrid;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -73,6 +75,23 @@ public interface ProcessorContext {
   /** Returns a {@linkplain Grid#getClusterValue cluster value} as the primary last learned it. */
   default long getClusterValue(String name) {
     return 0;
+  }
+
+  /**
+   * Returns the retention that the cluster applies to {@code table}, or null if it has none. It
+   * differs from the declared one after {@link GridAdmin#setRetention}. It allocates nothing.
+   */
+  default @Nullable Duration getRetention(Table<?> table) {
+    return table.getRetention();
+  }
+
+  /**
+   * Returns an age below which no row of the replicas-only {@code table} has expired in this
+   * partition, under any retention that it has had, or {@link Long#MAX_VALUE}. It can be a sixteenth
+   * or 1 s too low. Rows that had expired before a backup do not count after its restore.
+   */
+  default long getMinExpiredAgeMs(Table<?> table) {
+    return Long.MAX_VALUE;
   }
 
   /** Returns the {@link MemberInfo#memberId} of the process that has submitted this update. */

@@ -158,6 +158,7 @@ class ArchitectureTest {
         List.of(
             "getLastRebootTimeMs",
             "getMinAgeMs",
+            "getMinExpiredAgeMs",
             "getRecordedTimeMs",
             "getRecordedWallTimeMs",
             "readExpiredVersion",

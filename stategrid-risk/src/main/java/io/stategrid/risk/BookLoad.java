@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import java.nio.ByteOrder;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +56,12 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
      * the book's cutoff, and {@link LoadResult#createdCount} is 1 if a whole file would give it
      * one.
      */
-    CHECK_LOSS
+    CHECK_LOSS,
+    /**
+     * Needs no claim, and changes no value. Merges some rows of release 0.4 in a position's
+     * execution log. {@link LoadResult#createdCount} is 0 once none is left to merge.
+     */
+    COMPACT_LOG
   }
 
   private static final int BATCH_HEADER_LENGTH = 8 * Long.BYTES;
@@ -234,6 +240,29 @@ public record BookLoad(String name, long runId, Kind kind, byte[] arguments) {
     return List.of(
         slicePositions(BATCH_HEADER_LENGTH, middleOffset),
         slicePositions(middleOffset, arguments.length));
+  }
+
+  /**
+   * Returns the {@link Kind#COMPACT_LOG} of this load's first position, or null unless this load
+   * sums execution logs.
+   */
+  public @Nullable BookLoad createCompaction() {
+    return switch (kind) {
+      case CORRECT_QUANTITY -> encodeValues(Kind.COMPACT_LOG, decodeInstrument(), 0);
+      case LOAD_POSITIONS, RELOAD_POSITIONS, COMPARE_QUANTITIES ->
+          encodeValues(
+              Kind.COMPACT_LOG,
+              ByteBuffer.wrap(arguments)
+                  .order(ByteOrder.LITTLE_ENDIAN)
+                  .getLong(BATCH_HEADER_LENGTH),
+              decodeCutoffMs());
+      default -> null;
+    };
+  }
+
+  /** Returns 0 for the cutoff that the position has. */
+  long decodeCompactionCutoffMs() {
+    return getValue(1);
   }
 
   private BookLoad slicePositions(int startOffset, int endOffset) {

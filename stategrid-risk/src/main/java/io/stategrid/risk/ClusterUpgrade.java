@@ -24,12 +24,16 @@ final class ClusterUpgrade {
    * The cluster value with the wall time by which each closed order of an earlier release has
    * expired. It is 0 until the upgrade is complete.
    */
-  private static final String VALUE_NAME = "risk.old_orders_expiry_ms";
+  static final String VALUE_NAME = "risk.old_orders_expiry_ms";
 
   private static final Duration CLOCK_MARGIN = Duration.ofDays(1);
   private static final long RETRY_INTERVAL_NS = 100_000_000;
 
   private ClusterUpgrade() {}
+
+  static boolean isComplete(ProcessorContext context) {
+    return context.getClusterValue(VALUE_NAME) != 0;
+  }
 
   /** Returns whether a closed order may be one that an earlier release has stored. */
   static boolean mayHaveOldOrders(ProcessorContext context) {
@@ -43,10 +47,11 @@ final class ClusterUpgrade {
       try {
         publishGuard(grid);
         List<String> copiedNames = grid.getConfig().getCopiedTables();
-        if (copiedNames != null && !copiedNames.contains(Position.TABLE.getName())) {
-          return;
+        if (copiedNames == null || copiedNames.contains(Position.TABLE.getName())) {
+          countUnmarkedPositions(grid);
+        } else if (!isNewCluster(grid)) {
+          return; // Each book counts its own; see UnmarkedPositions.countStoredPositions.
         }
-        countUnmarkedPositions(grid);
         grid.compareAndSetClusterValue(VALUE_NAME, 0, computeExpiryMs(grid));
       } catch (GridException exception) {
         if (System.nanoTime() - startNs > grid.getConfig().getJoinTimeout().toNanos()
@@ -60,10 +65,14 @@ final class ClusterUpgrade {
     }
   }
 
+  /** A restart, as in an upgrade, begins a new epoch, and a restore a new loss epoch. */
+  private static boolean isNewCluster(Grid grid) {
+    return grid.getLossEpoch() == 0
+        && grid.getClusterStatus().partitions().stream().allMatch(info -> info.epoch() == 1);
+  }
+
   private static long computeExpiryMs(Grid grid) {
-    // A restart, as in an upgrade, begins a new epoch, and a restore a new loss epoch.
-    if (grid.getLossEpoch() == 0
-        && grid.getClusterStatus().partitions().stream().allMatch(info -> info.epoch() == 1)) {
+    if (isNewCluster(grid)) {
       return 1;
     }
     MarkClock clock = MarkClock.readClock(grid, Firm.KEY);

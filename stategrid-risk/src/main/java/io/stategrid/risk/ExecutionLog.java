@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.stategrid.BytesField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
@@ -20,7 +22,8 @@ import java.time.Duration;
  * @param entries as release 0.4 stored them: the signed quantity, the time and the original trade's
  *     time of each execution
  * @param packedLength the used bytes of {@code packedEntries}
- * @param packedEntries the {@link LogEntries} of any later page
+ * @param packedEntries the {@link LogEntries} of any later page, or of the earlier pages that {@link
+ *     #compactPages} has moved to a page of release 0.4
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 record ExecutionLog(
@@ -54,6 +57,11 @@ record ExecutionLog(
   private static final int MERGED_PAGE_COUNT = 16;
   private static final int MAX_MERGED_PAGE_COUNT = 256;
   private static final int MAX_SUMMARY_PAGE_COUNT = 64 * MAX_MERGED_PAGE_COUNT;
+
+  /** Both keep a compaction within Limits.MAX_UPDATE_LENGTH and MAX_VALUE_LENGTH. */
+  private static final int MAX_COMPACTED_PAGE_COUNT = 512;
+
+  private static final int MAX_COMPACTED_LENGTH = 15_000;
 
   private static final ThreadLocal<LogEntries> ENTRY_BUFFER =
       ThreadLocal.withInitial(LogEntries::new);
@@ -111,10 +119,7 @@ record ExecutionLog(
       long uncertainUntilMs,
       Runnable doubtHandler) {
     long sum = 0;
-    Row<ExecutionLog> page = context.getRow(HEAD_TABLE, instrument);
-    if (!page.exists()) {
-      page = context.getRow(TABLE, instrument);
-    }
+    Row<ExecutionLog> page = findNewestPage(context, instrument);
     while (page.exists()) {
       for (LogEntries entries = loadEntries(page); entries.seekNextEntry(); ) {
         if (entries.getTimeMs() >= cutoffMs) {
@@ -133,6 +138,62 @@ record ExecutionLog(
       }
     }
     return sum;
+  }
+
+  /**
+   * Merges some of release 0.4's pages that a sum from {@code cutoffMs} reads. It changes no sum.
+   *
+   * @return the number of deleted rows, which is 0 once none is left to merge
+   */
+  static int compactPages(ProcessorContext context, long instrument, long cutoffMs) {
+    Row<ExecutionLog> page = findNewestPage(context, instrument);
+    while (page.exists() && page.getLong(EARLIER_MAX_TIME_MS) >= cutoffMs) {
+      page = findSummaryOrPage(context, instrument, page.getLong(PAGE_INDEX) - 1, cutoffMs);
+      int deletedCount = isOfRelease4(page) ? mergeEarlierPages(context, instrument, page) : 0;
+      if (deletedCount > 0) {
+        return deletedCount;
+      }
+    }
+    return 0;
+  }
+
+  /** Moves as many preceding pages as fit to {@code target}, and returns their number. */
+  private static int mergeEarlierPages(
+      ProcessorContext context, long instrument, Row<ExecutionLog> target) {
+    Deque<Row<ExecutionLog>> pages = new ArrayDeque<>();
+    int length = target.getInt(PACKED_LENGTH);
+    Row<ExecutionLog> first = target;
+    while (pages.size() < MAX_COMPACTED_PAGE_COUNT && length < MAX_COMPACTED_LENGTH) {
+      Row<ExecutionLog> page = getFullPage(context, instrument, first.getLong(PAGE_INDEX) - 1);
+      // A page's first time is encoded anew, in up to 10 bytes.
+      length += loadEntries(page).getLength() + 10;
+      if (!isOfRelease4(page) || length > MAX_COMPACTED_LENGTH) {
+        break;
+      }
+      pages.addFirst(page);
+      first = page;
+    }
+    if (pages.isEmpty()) {
+      return 0;
+    }
+    LogEntries merged = MERGE_BUFFER.get();
+    merged.clearEntries(first.getLong(EARLIER_MAX_TIME_MS));
+    pages.forEach(page -> merged.addEntries(loadEntries(page)));
+    merged.addEntries(loadPackedEntries(target));
+    merged.storeEntries(target, 0);
+    target.setLong(PAGE_INDEX, first.getLong(PAGE_INDEX));
+    target.setLong(EARLIER_MAX_TIME_MS, first.getLong(EARLIER_MAX_TIME_MS));
+    pages.forEach(Row::delete);
+    return pages.size();
+  }
+
+  private static boolean isOfRelease4(Row<ExecutionLog> page) {
+    return page.getLength(ENTRIES) > 0;
+  }
+
+  private static Row<ExecutionLog> findNewestPage(ProcessorContext context, long instrument) {
+    Row<ExecutionLog> head = context.getRow(HEAD_TABLE, instrument);
+    return head.exists() ? head : context.getRow(TABLE, instrument);
   }
 
   /** A summary stands for its pages only if all their executions are at or after the cutoff. */
@@ -192,7 +253,7 @@ record ExecutionLog(
     Row<ExecutionLog> previousPage =
         pageIndex > firstIndex ? getFullPage(context, instrument, pageIndex - 1) : null;
     LogEntries merged;
-    if (previousPage != null && previousPage.getLength(PACKED_ENTRIES) > 0) {
+    if (previousPage != null && previousPage.exists() && !isOfRelease4(previousPage)) {
       merged = mergePages(context, instrument, firstIndex, previousPage, target);
       previousPage.delete();
     } else {
@@ -201,23 +262,25 @@ record ExecutionLog(
       merged = MERGE_BUFFER.get();
       merged.clearEntries(lastPage.getLong(EARLIER_MAX_TIME_MS));
     }
-    for (LogEntries entries = loadEntries(lastPage); entries.seekNextEntry(); ) {
-      merged.addEntry(entries.getQuantity(), entries.getTimeMs(), entries.getTradeTimeMs());
-    }
+    merged.addEntries(loadEntries(lastPage));
     return merged;
   }
 
   /** Overwrites the result of the previous call. */
   private static LogEntries loadEntries(Row<ExecutionLog> page) {
-    LogEntries entries = ENTRY_BUFFER.get();
-    long earlierMaxTimeMs = page.getLong(EARLIER_MAX_TIME_MS);
-    entries.loadEntries(page, earlierMaxTimeMs);
-    if (page.getLength(ENTRIES) > 0) {
+    LogEntries entries = loadPackedEntries(page);
+    if (isOfRelease4(page)) {
       for (ByteBuffer stored = ByteBuffer.wrap(page.getBytes(ENTRIES)); stored.hasRemaining(); ) {
         entries.addEntry(stored.getLong(), stored.getLong(), stored.getLong());
       }
-      entries.rewindCursor(earlierMaxTimeMs);
+      entries.rewindCursor(page.getLong(EARLIER_MAX_TIME_MS));
     }
+    return entries;
+  }
+
+  private static LogEntries loadPackedEntries(Row<ExecutionLog> page) {
+    LogEntries entries = ENTRY_BUFFER.get();
+    entries.loadEntries(page, page.getLong(EARLIER_MAX_TIME_MS));
     return entries;
   }
 

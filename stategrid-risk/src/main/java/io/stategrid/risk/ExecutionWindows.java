@@ -3,7 +3,6 @@ package io.stategrid.risk;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
-import java.time.Duration;
 import java.util.Objects;
 
 /**
@@ -27,25 +26,25 @@ final class ExecutionWindows {
 
   private final Table<Execution> table;
   private final int maxNewStreamCount;
-  private final long retentionMs;
-  private final long renewalIntervalMs;
+
+  /** The cluster's retention at the last {@link #renewWindow}, which each fill calls first. */
+  private long retentionMs;
 
   /** Windows have a power of two as their length, so those of two retentions have other numbers. */
-  private final int lengthBits;
+  private int lengthBits;
 
   ExecutionWindows(Table<Execution> table, int maxNewStreamCount) {
     this.table = table;
     this.maxNewStreamCount = maxNewStreamCount;
-    Duration retention = Objects.requireNonNull(table.getRetention());
-    retentionMs = retention.toMillis();
-    renewalIntervalMs = Math.min(1000, retentionMs / RENEWAL_DIVISOR);
-    lengthBits = Long.SIZE - 1 - Long.numberOfLeadingZeros(retentionMs / MIN_WINDOW_COUNT | 1);
   }
 
   /**
    * Returns the current window, which is never 0, and keeps it from expiring within the retention.
    */
   long renewWindow(ProcessorContext context) {
+    retentionMs = Objects.requireNonNull(context.getRetention(table)).toMillis();
+    lengthBits = Long.SIZE - 1 - Long.numberOfLeadingZeros(retentionMs / MIN_WINDOW_COUNT | 1);
+    long renewalIntervalMs = Math.min(1000, retentionMs / RENEWAL_DIVISOR);
     long timeMs = context.getPartitionTimeMs();
     long window = (timeMs >>> lengthBits) + 1;
     Row<ExecutionCounters> counters = ExecutionCounters.getRow(context);

@@ -82,6 +82,14 @@ final class ImportFence {
       }
       return;
     }
+    if (load.kind() == BookLoad.Kind.COMPACT_LOG) {
+      long instrument = load.decodeInstrument();
+      long cutoffMs = load.decodeCompactionCutoffMs();
+      cutoffMs = cutoffMs != 0 ? cutoffMs : ImportCutoff.getCutoff(context, instrument).timeMs();
+      result.setInt(
+          LoadResult.CREATED_COUNT, ExecutionLog.compactPages(context, instrument, cutoffMs));
+      return;
+    }
     if (isCheck(load)) {
       result.setInt(LoadResult.DIFFERING_COUNT, countDifferences(context, load));
       return;
@@ -134,7 +142,7 @@ final class ImportFence {
             LoadResult.DIFFERING_COUNT,
             BookRows.getLimitRow(context).getBoolean(BookLimit.HALTED) ? 1 : 0);
       }
-      case CHECK_LOSS, CHECK_CUTOFF, CHECK_PARTIAL_CUTOFF, COMPARE_QUANTITIES -> {}
+      case CHECK_LOSS, CHECK_CUTOFF, CHECK_PARTIAL_CUTOFF, COMPARE_QUANTITIES, COMPACT_LOG -> {}
       case INITIALIZE_CUTOFF -> {
         if (ImportCutoff.initializeBook(
             context, load.decodeInitialCutoff(), isInitializing(context))) {
@@ -191,7 +199,8 @@ final class ImportFence {
           CHECK_LOSS,
           CHECK_CUTOFF,
           CHECK_PARTIAL_CUTOFF,
-          COMPARE_QUANTITIES ->
+          COMPARE_QUANTITIES,
+          COMPACT_LOG ->
           false;
       case SET_LIMIT -> {
         Claim latest = getClaim(context, LATEST_WITH_LIMIT_KEY);

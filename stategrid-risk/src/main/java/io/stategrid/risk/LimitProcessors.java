@@ -163,9 +163,11 @@ final class LimitProcessors {
             && isWithinLimit(context, limit, controls, -1))) {
       return coversExposure ? RiskStatus.LIMIT_EXCEEDED : RiskStatus.UNRECONCILED;
     }
-    return coversExposure && UnmarkedPositions.hasPositions(controls)
-        ? RiskStatus.NO_VALID_MARK
-        : RiskStatus.APPLIED;
+    if (!coversExposure) {
+      return RiskStatus.APPLIED;
+    }
+    UnmarkedPositions.countStoredPositions(context);
+    return UnmarkedPositions.hasPositions(controls) ? RiskStatus.NO_VALID_MARK : RiskStatus.APPLIED;
   }
 
   private static RiskStatus checkControls(

@@ -104,6 +104,17 @@ final class LogEntries {
     addEntry(newQuantity, newTimeMs, newTradeTimeMs, Integer.MAX_VALUE);
   }
 
+  /** Adds the entries that follow the cursor of {@code source}. */
+  void addEntries(LogEntries source) {
+    while (source.seekNextEntry()) {
+      addEntry(source.quantity, source.timeMs, source.tradeTimeMs);
+    }
+  }
+
+  int getLength() {
+    return length;
+  }
+
   static boolean overflowsSum(long first, long second) {
     long sum = first + second;
     return ((first ^ sum) & (second ^ sum)) < 0;

@@ -159,6 +159,7 @@ final class OrderLimits {
     if (refusal != null) {
       return refusal;
     }
+    UnmarkedPositions.countStoredPositions(context);
     if (!isReducing && UnmarkedPositions.hasPositions(controls)) {
       return isClosing
           ? createRefusal(RiskStatus.ALLOWANCE_UNCONFIRMED)

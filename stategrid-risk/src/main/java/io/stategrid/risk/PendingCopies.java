@@ -68,6 +68,9 @@ final class PendingCopies {
   /** Keeps an update well within Limits.MAX_UPDATE_LENGTH. */
   private static final int MAX_COMPARED_COUNT = 128;
 
+  /** Comparing a copy with one source accesses up to 6 of the 4,096 rows that an update may. */
+  private static final int MAX_COMPARISON_COUNT = 512;
+
   private final ReportedExecutions executions;
 
   PendingCopies(ReportedExecutions executions) {
@@ -172,11 +175,13 @@ final class PendingCopies {
   private List<OrderReport> listMissingCopies(ProcessorContext context, long startMs, long endMs) {
     List<OrderReport> copies = new ArrayList<>();
     if (getHead(context).exists()) {
+      int sourceCount = Math.max(1, BookSources.listNames(context).size());
+      int maxCount = Math.clamp(MAX_COMPARISON_COUNT / sourceCount, 1, MAX_COMPARED_COUNT);
       context.forEachRow(
           TABLE,
           row -> {
             long timeMs = row.getLong(ARRIVAL_TIME_MS);
-            if (timeMs > startMs && timeMs <= endMs && copies.size() < MAX_COMPARED_COUNT) {
+            if (timeMs > startMs && timeMs <= endMs && copies.size() < maxCount) {
               copies.add(row.get().createReport());
             }
           });

@@ -18,7 +18,6 @@ import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.risk.TradeProcessors.Trade;
-import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 
@@ -47,12 +46,12 @@ final class ReportedExecutions {
   private static final String SUMMARY_SUFFIX = "\0M";
 
   private final Table<Trade> tradeTable;
-  private final long retentionMs;
+  private final TradeExpiry expiry;
   private final StoredExecutions stored;
 
-  ReportedExecutions(Table<Trade> tradeTable, Duration retention, StoredExecutions stored) {
+  ReportedExecutions(Table<Trade> tradeTable, TradeExpiry expiry, StoredExecutions stored) {
     this.tradeTable = tradeTable;
-    this.retentionMs = retention.toMillis();
+    this.expiry = expiry;
     this.stored = stored;
   }
 
@@ -384,11 +383,12 @@ final class ReportedExecutions {
    */
   private boolean mayBeInPosition(
       ProcessorContext context, Row<BookSource> source, OrderReport report) {
+    long horizonMs = expiry.getHorizonMs(context);
     boolean mayHaveExpired =
-        report.timeMs() < context.getWallTimeMs() - retentionMs
+        report.timeMs() < horizonMs
             && (source.getBoolean(BookSource.UPGRADED)
                 || BookSources.getFirstRegistrationMs(context)
-                    < context.getWallTimeMs() - retentionMs);
+                    < horizonMs);
     return report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)
         && (mayHaveExpired || StoredExecutions.mayBeImported(context, source, report));
   }

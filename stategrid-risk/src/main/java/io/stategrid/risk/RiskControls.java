@@ -171,7 +171,7 @@ public final class RiskControls {
   public LimitUsage getUsage(RiskScope scope) {
     if (scope.kind() != RiskScope.Kind.BOOK) {
       Hierarchy.Parent parent = readParent(scope);
-      return createUsage(parent, SharedSum.sumBooks(grid, parent.books()));
+      return createUsage(parent, SharedSum.sumBooks(grid, Timer.SYSTEM, parent.books()));
     }
     BookTotalRows totals = new BookTotalRows();
     GridCalls.readRows(grid, scope, totals.rows);

@@ -272,8 +272,9 @@ public final class RiskModel {
     PositionProcessors positions = new PositionProcessors(executionRetention);
     TradeProcessors trades = new TradeProcessors(executionRetention);
     StoredExecutions stored = new StoredExecutions(trades.getTradeTable(), executionRetention);
+    TradeExpiry expiry = new TradeExpiry(trades.getTradeTable());
     ReportedExecutions executions =
-        new ReportedExecutions(trades.getTradeTable(), executionRetention, stored);
+        new ReportedExecutions(trades.getTradeTable(), expiry, stored);
     ReportProcessor reports = new ReportProcessor(executions);
     fillProcessor =
         Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill)
@@ -301,7 +302,7 @@ public final class RiskModel {
             1,
             SourceStep.class,
             SourceState.class,
-            new SourceProcessor(executionRetention, new PendingCopies(executions))::applyStep);
+            new SourceProcessor(expiry, new PendingCopies(executions))::applyStep);
     tables =
         List.of(
             Position.TABLE,
@@ -335,6 +336,7 @@ public final class RiskModel {
             BookSource.TABLE,
             PendingCopies.TABLE,
             PendingCopies.HEAD_TABLE,
+            TradeExpiry.TABLE,
             ImportCutoff.TABLE,
             LogCoverage.TABLE,
             LossConfirmation.TABLE,

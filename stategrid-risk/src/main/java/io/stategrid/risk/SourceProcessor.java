@@ -8,7 +8,6 @@ import static io.stategrid.risk.BookSource.WRITER_ID;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Value;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -16,12 +15,12 @@ import java.util.List;
 final class SourceProcessor {
   private static final String STALE_DETAIL = "the source has changed during the statement";
 
-  private final long executionRetentionMs;
+  private final TradeExpiry expiry;
   private final PendingCopies copies;
 
-  SourceProcessor(Duration executionRetention, PendingCopies copies) {
+  SourceProcessor(TradeExpiry expiry, PendingCopies copies) {
     this.copies = copies;
-    executionRetentionMs = executionRetention.toMillis();
+    this.expiry = expiry;
   }
 
   void applyStep(ProcessorContext context, Value<SourceStep> arguments, Value<SourceState> result) {
@@ -31,6 +30,7 @@ final class SourceProcessor {
 
   private SourceState changeSource(ProcessorContext context, SourceStep step) {
     Row<BookSource> source = BookSources.getSource(context, step.source());
+    expiry.recordRetention(context);
     switch (step.kind()) {
       case SET_LAG -> BookSources.setLagNumber(context, source, step);
       case RENEW -> {
@@ -115,12 +115,13 @@ final class SourceProcessor {
    */
   private void rewindCursor(ProcessorContext context, Row<BookSource> source) {
     long cutoffMs = source.getLong(BookSource.CUTOFF_MS);
+    long retainedMs = context.getWallTimeMs() - expiry.getHorizonMs(context);
     long earliestMs =
         Math.max(
             cutoffMs != 0 || !source.getBoolean(BookSource.UPGRADED)
                 ? cutoffMs
                 : source.getLong(BookSource.CREATE_TIME_MS) + 1,
-            context.getWallTimeMs() - executionRetentionMs / 8 * 7);
+            context.getWallTimeMs() - retainedMs / 8 * 7);
     source.setLong(CURSOR_MS, Math.min(source.getLong(CURSOR_MS), earliestMs));
     source.setBoolean(BookSource.FOLLOWS_LOSS, false);
   }
@@ -248,8 +249,9 @@ final class SourceProcessor {
     if (cursorMs == 0) {
       cursorMs = Math.min(cutoffMs, source.getLong(BookSource.FORMER_CURSOR_MS));
     }
+    long horizonMs = expiry.getHorizonMs(context);
     // A correction before the cutoff changes no position, but decides what a later bust reverses.
-    boolean mayHaveStoredTrades = context.getWallTimeMs() - cursorMs < executionRetentionMs;
+    boolean mayHaveStoredTrades = cursorMs > horizonMs;
     long tradeTimeMs = source.getLong(BookSource.LAST_TRADE_TIME_MS);
     return new SourceState(
         status,
@@ -259,6 +261,6 @@ final class SourceProcessor {
         cutoffMs,
         hasRemainingWork,
         detail,
-        context.getWallTimeMs() - tradeTimeMs < executionRetentionMs ? tradeTimeMs : 0);
+        tradeTimeMs > horizonMs ? tradeTimeMs : 0);
   }
 }

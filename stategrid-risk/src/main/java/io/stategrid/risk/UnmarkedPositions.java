@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
@@ -11,7 +13,7 @@ import io.stategrid.Table;
  * price lacks. A named instrument has its own, so any price values it.
  */
 final class UnmarkedPositions {
-  /** The row key is the instrument. */
+  /** The row key is the instrument, or {@link #COUNTED_KEY}. */
   record Entry(boolean unmarked) {}
 
   static final Table<Entry> TABLE = Table.ofReplicasOnly("risk.unmarked_positions", Entry.class);
@@ -26,16 +28,46 @@ final class UnmarkedPositions {
               (context, arguments, result) -> {
                 Row<Position> position =
                     context.getRow(Position.TABLE, arguments.get().instrument());
-                // Release 0.3 let a trade replace a real mark, and stored the time of that.
-                boolean mayHaveHadMark =
-                    position.getInt(Position.MARK_WRITE_SECONDS) != 0
-                        && BookUpgrade.isUpgraded(context);
-                followPosition(context, position, isUnmarked(position) && !mayHaveHadMark);
+                followPosition(context, position, isStoredUnmarked(context, position));
                 result.set(new ChangeResult(RiskStatus.APPLIED));
               })
           .withoutMemoryLimit();
 
+  /** The row exists once {@link #countStoredPositions} has counted all of its book's positions. */
+  private static final String COUNTED_KEY = "counted";
+
+  /** Keeps an update well within Limits.MAX_UPDATE_LENGTH. */
+  private static final int MAX_COUNTED_COUNT = 128;
+
   private UnmarkedPositions() {}
+
+  /**
+   * Counts the positions of an earlier release before a reservation, unless the {@link
+   * ClusterUpgrade} has. A member that copies no positions can call before that.
+   */
+  static void countStoredPositions(ProcessorContext context) {
+    if (ClusterUpgrade.isComplete(context) || context.getRow(TABLE, COUNTED_KEY).exists()) {
+      return;
+    }
+    List<Row<Position>> positions = new ArrayList<>();
+    context.forEachRow(
+        Position.TABLE,
+        position -> {
+          if (positions.size() < MAX_COUNTED_COUNT && isStoredUnmarked(context, position)) {
+            positions.add(position);
+          }
+        });
+    positions.forEach(position -> followPosition(context, position, true));
+    if (positions.size() < MAX_COUNTED_COUNT) {
+      context.getRow(TABLE, COUNTED_KEY).set(new Entry(false));
+    }
+  }
+
+  private static boolean isStoredUnmarked(ProcessorContext context, Row<Position> position) {
+    // Release 0.3 let a trade replace a real mark, and stored the time of that.
+    return isUnmarked(position)
+        && !(position.getInt(Position.MARK_WRITE_SECONDS) != 0 && BookUpgrade.isUpgraded(context));
+  }
 
   /** Applies {@link MarkClock#isUnmarked}. It allocates nothing for a position with a mark. */
   static boolean isUnmarked(Row<Position> position) {
@@ -81,7 +113,13 @@ final class UnmarkedPositions {
   /** Returns the lowest of their instruments. */
   static long findInstrument(ProcessorContext context) {
     long[] instrument = {Long.MAX_VALUE};
-    context.forEachRow(TABLE, entry -> instrument[0] = Math.min(instrument[0], entry.getLongKey()));
+    context.forEachRow(
+        TABLE,
+        entry -> {
+          if (!entry.hasStringKey()) {
+            instrument[0] = Math.min(instrument[0], entry.getLongKey());
+          }
+        });
     return instrument[0];
   }
 }

@@ -85,6 +85,12 @@ class AllocationTest implements ProcessorContext {
     assertEquals(2 * CALL_COUNT, getRow(Position.TABLE, instrument).getLong(Position.QUANTITY));
   }
 
+  /** A member has completed the {@link ClusterUpgrade}. */
+  @Override
+  public long getClusterValue(String name) {
+    return name.equals(ClusterUpgrade.VALUE_NAME) ? 1 : 0;
+  }
+
   @Override
   public <T> Row<T> getRow(Table<T> table, long key) {
     longKey.setLength(0);

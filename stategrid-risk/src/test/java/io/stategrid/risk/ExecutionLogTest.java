@@ -1,9 +1,9 @@
 package io.stategrid.risk;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.stategrid.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Compares {@link ExecutionLog} with a list of its entries. */
 class ExecutionLogTest extends BookFixture {
@@ -31,7 +29,7 @@ class ExecutionLogTest extends BookFixture {
   void sumsTradesAndAmendmentsAfterAnyCutoff(int seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     long timeMs = START_MS;
-    storePagesOfRelease4(seed * 37);
+    storePagesOfRelease4(seed * 37, START_MS - 1000);
     for (int step = 0; step < 5000; step++) {
       timeMs += random.nextBoolean() ? 0 : random.nextLong(1L << random.nextInt(12));
       long entryMs = random.nextInt(20) == 0 ? timeMs - random.nextInt(10_000) : timeMs;
@@ -99,14 +97,27 @@ class ExecutionLogTest extends BookFixture {
     random.longs(60, START_MS, START_MS + entries.size()).forEach(this::assertSum);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 440: the pages of release 0.4 are never merged",
-      withExceptions = AssertionFailedError.class)
-  void sumsManyExecutionsOfRelease4FromFewRows() {
-    storePagesOfRelease4(400);
-    sumEntries(START_MS - 1000);
+  @ParameterizedTest
+  @CsvSource({"400, 0", "400, 3000", "20000, 0", "20003, 40"})
+  void sumsManyExecutionsOfRelease4FromFewRows(int storedCount, int laterCount) {
+    storePagesOfRelease4(storedCount, START_MS - 1000 - storedCount);
+    appendTrades(laterCount);
+    compactPages(START_MS - 1000 - storedCount / 2);
+    assertSum(START_MS - 1000 - storedCount / 2);
+    compactPages(1);
+    assertSum(1);
     assertTrue(book.getAccessedRowCount() < 40, "rowCount=" + book.getAccessedRowCount());
+
+    appendTrades(3000);
+    new Random(1).longs(20, START_MS - 1000 - storedCount, START_MS).forEach(this::assertSum);
+  }
+
+  private void compactPages(long cutoffMs) {
+    AtomicLong deletedCount = new AtomicLong();
+    do {
+      runInBook(
+          context -> deletedCount.set(ExecutionLog.compactPages(context, INSTRUMENT, cutoffMs)));
+    } while (deletedCount.get() > 0);
   }
 
   private void appendTrades(int count) {
@@ -116,23 +127,20 @@ class ExecutionLogTest extends BookFixture {
     }
   }
 
-  private void storePagesOfRelease4(int entryCount) {
-    runInBook(context -> {
-      Table<ExecutionLog> table = ExecutionLog.TABLE;
-      for (int first = 0; first < entryCount; first += 4) {
-        long earlierMaxTimeMs = first == 0 ? 0 : entries.getLast().timeMs;
-        ByteBuffer bytes = ByteBuffer.allocate(Math.min(4, entryCount - first) * 3 * Long.BYTES);
-        while (bytes.hasRemaining()) {
-          Entry entry = new Entry(7, START_MS - 1000 + entries.size(), START_MS - 1000);
-          bytes.putLong(entry.quantity).putLong(entry.timeMs).putLong(entry.tradeTimeMs);
-          entries.add(entry);
-        }
-        (entries.size() == entryCount
-                ? context.getRow(table, INSTRUMENT)
-                : context.getRow(table, INSTRUMENT + "/" + first / 4))
-            .set(new ExecutionLog(first / 4, earlierMaxTimeMs, bytes.array(), 0, new byte[0]));
+  private void storePagesOfRelease4(int entryCount, long startMs) {
+    for (int first = 0; first < entryCount; first += 4) {
+      long earlierMaxTimeMs = first == 0 ? 0 : entries.getLast().timeMs;
+      ByteBuffer bytes = ByteBuffer.allocate(Math.min(4, entryCount - first) * 3 * Long.BYTES);
+      while (bytes.hasRemaining()) {
+        Entry entry = new Entry(7, startMs + entries.size(), startMs);
+        bytes.putLong(entry.quantity).putLong(entry.timeMs).putLong(entry.tradeTimeMs);
+        entries.add(entry);
       }
-    });
+      book.putRecord(
+          ExecutionLog.TABLE,
+          entries.size() == entryCount ? (Object) INSTRUMENT : INSTRUMENT + "/" + first / 4,
+          new ExecutionLog(first / 4, earlierMaxTimeMs, bytes.array(), 0, new byte[0]));
+    }
     assertSum(START_MS - 990);
   }
 

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import java.util.function.Supplier;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -150,6 +151,26 @@ class FirmControlsTest {
     assertEquals(RiskStatus.HALTED, firm.reserveDirectly(9));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionThatEarlierReleaseOpenedWithoutMarkStopsBookBeforeAnyJoinCountsIt(boolean isOrder) {
+    TradeArguments trade = new TradeArguments(8, 10, 1, "e1", "");
+    firm.grid.update(new RiskModel().getTradeProcessor(), 3, trade).getValueOrThrow();
+    firm.cluster.putRecord(3, UnmarkedPositions.TABLE, 8L, null);
+    firm.cluster.putRecord(3, BookControls.TABLE, BookControls.KEY, null);
+    Supplier<RiskStatus> reservation =
+        () ->
+            isOrder
+                ? firm.reserveDirectly(3)
+                : firm.grid.update(RiskModel.RESERVE, 3, new AmountArguments(1)).value().status();
+    assertEquals(RiskStatus.NO_VALID_MARK, reservation.get());
+
+    firm.grid.update(RiskModel.MARK, 3, new MarkArguments(8, 50, 1)).getValueOrThrow();
+    assertEquals(APPLIED, reservation.get());
+    assertEquals(APPLIED, reservation.get());
+    assertEquals(0, firm.cluster.getListedRowCount(3));
+  }
+
   @Test
   void joinStopsBookWhosePositionEarlierReleaseOpenedWithoutMark() {
     TradeArguments trade = new TradeArguments(8, 10, 1, "e1", "");
@@ -157,7 +178,6 @@ class FirmControlsTest {
     firm.cluster.putRecord(3, UnmarkedPositions.TABLE, 8L, null);
     firm.cluster.putRecord(3, BookControls.TABLE, BookControls.KEY, null);
     firm.grid.update(new RiskModel().getTradeProcessor(), 4, trade).getValueOrThrow();
-    assertEquals(APPLIED, firm.reserveDirectly(3));
 
     runJoinHooks(firm.grid);
     for (long book = 3; book <= 4; book++) {

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import io.stategrid.ReadStatus;
 import io.stategrid.Grid;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.lang.reflect.Proxy;
@@ -94,7 +95,14 @@ abstract class FirmFixture {
             Grid.class.getClassLoader(),
             new Class<?>[] {Grid.class},
             (_, method, arguments) -> {
+              if (methodName.equals("read") && method.getName().equals("readAsync")) {
+                return CompletableFuture.completedFuture(ReadStatus.UNAVAILABLE);
+              }
               Object result = method.invoke(grid, arguments);
+              if (methodName.equals("read") && method.getName().equals("tryRead")) {
+                result = interceptor.apply(arguments, result);
+                return result == ReadStatus.UNAVAILABLE ? ReadStatus.STALE : result;
+              }
               return method.getName().equals(methodName)
                   ? interceptor.apply(arguments, result)
                   : result;

@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import java.util.concurrent.CompletableFuture;
+import io.stategrid.ReadStatus;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -99,11 +101,16 @@ class FirmSimulationTest {
 
   /**
    * Returns a member whose read methods with this prefix show the rows of {@code tables} as absent.
+   * Each read of a {@link SharedSum} counts as {@code read}.
    */
   private static Grid hideRows(Grid grid, String methodName, Table<?>... tables) {
     return createProxy((_, method, arguments) -> {
+      if (method.getName().equals("readAsync")) {
+        return CompletableFuture.completedFuture(ReadStatus.UNAVAILABLE);
+      }
       Object result = method.invoke(grid, arguments);
-      if (method.getName().startsWith(methodName)) {
+      boolean isReadOfSum = method.getName().equals("tryRead") && isCalledBySharedSum();
+      if ((isReadOfSum ? "read" : method.getName()).startsWith(methodName)) {
         for (Row<?> row : (Row<?>[]) arguments[1]) {
           if (List.of(tables).contains(row.getTable())) {
             row.delete();
@@ -112,6 +119,12 @@ class FirmSimulationTest {
       }
       return result;
     });
+  }
+
+  private static boolean isCalledBySharedSum() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(frame -> frame.getClassName().equals(SharedSum.class.getName())));
   }
 
   private static Grid createProxy(InvocationHandler handler) {

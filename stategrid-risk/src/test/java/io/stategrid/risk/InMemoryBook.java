@@ -31,10 +31,15 @@ import java.util.stream.Stream;
 final class InMemoryBook implements ProcessorContext {
   private record RowKey(Table<?> table, Object key) {}
 
+  private static final Set<String> EXECUTION_TABLE_NAMES =
+      Set.of("risk.executions", "risk.trades", "risk.reports", RiskModel.EXECUTION_LOG_NAME);
+
   private final Map<RowKey, Object> records = new HashMap<>();
   private final Map<RowKey, Row<?>> openRows = new HashMap<>();
   private final Map<RowKey, Row<?>> writtenRows = new HashMap<>();
   private final Map<RowKey, Long> writeTimesMs = new HashMap<>();
+  private final Map<String, Long> expiredWriteTimesMs = new HashMap<>();
+  private Duration executionRetention = RiskModel.DEFAULT_EXECUTION_RETENTION;
   private boolean isRejected;
   private int listedRowCount;
   private long lastRebootTimeMs = Long.MIN_VALUE;
@@ -59,6 +64,7 @@ final class InMemoryBook implements ProcessorContext {
                       + Math.max(8, entry.getKey().key().toString().length())
                       + measureRow(entry.getValue()))
               .sum();
+      assertTrue(openRows.size() <= 4096, "rowCount=" + openRows.size());
       assertTrue(length <= Limits.MAX_UPDATE_LENGTH, "length=" + length);
       writtenRows.forEach((key, row) -> storeRecord(key, row.exists() ? row.get() : null));
     }
@@ -103,6 +109,7 @@ final class InMemoryBook implements ProcessorContext {
     return () -> {
       records.clear();
       records.putAll(backup);
+      expiredWriteTimesMs.clear();
       lossEpoch++;
     };
   }
@@ -192,15 +199,34 @@ final class InMemoryBook implements ProcessorContext {
     records
         .keySet()
         .removeIf(key -> {
-          // A processor writes the log through a table that only has the least retention.
-          Duration retention =
-              key.table().getName().equals(RiskModel.EXECUTION_LOG_NAME)
-                  ? RiskModel.DEFAULT_EXECUTION_RETENTION
-                  : key.table().getRetention();
+          Duration retention = getRetention(key.table());
           // The grid keeps a row for at least 1.0002 times its retention.
-          return retention != null
-              && timeMs - writeTimesMs.get(key) > retention.toMillis() * 5001 / 5000;
+          boolean isExpired =
+              retention != null
+                  && timeMs - writeTimesMs.get(key) > retention.toMillis() * 5001 / 5000;
+          if (isExpired) {
+            expiredWriteTimesMs.merge(key.table().getName(), writeTimesMs.get(key), Math::max);
+          }
+          return isExpired;
         });
+  }
+
+  /** Works as {@code catalog set-retention} for the tables of executions. */
+  void setExecutionRetention(Duration retention) {
+    executionRetention = retention;
+  }
+
+  @Override
+  public long getMinExpiredAgeMs(Table<?> table) {
+    Long writeTimeMs = expiredWriteTimesMs.get(table.getName());
+    return writeTimeMs == null ? Long.MAX_VALUE : timeMs - writeTimeMs - 1;
+  }
+
+  @Override
+  public Duration getRetention(Table<?> table) {
+    return EXECUTION_TABLE_NAMES.contains(table.getName())
+        ? executionRetention
+        : table.getRetention();
   }
 
   @Override

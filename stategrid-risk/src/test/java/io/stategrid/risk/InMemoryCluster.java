@@ -139,6 +139,11 @@ final class InMemoryCluster {
             getBook((long) arguments[1]).getRecord((Table<?>) arguments[0], arguments[2]);
         yield new ReadResult<>(record == null ? ReadStatus.ABSENT : ReadStatus.PRESENT, record, 0);
       }
+      case "tryRead" ->
+          unavailableIds.contains(getPartitionId((long) arguments[0]))
+              ? ReadStatus.STALE
+              : callMethod("read", arguments);
+      case "readAsync" -> CompletableFuture.completedFuture(callMethod("read", arguments));
       case "read" -> {
         for (Row<?> row : (Row<?>[]) arguments[1]) {
           fillRow(getBook((long) arguments[0]), row);

@@ -108,6 +108,20 @@ class PendingCopiesTest extends BookFixture {
     assertNoCopy();
   }
 
+  @Test
+  void copiesAreComparedWithManySourcesWithinTheRowsOfOneUpdate() {
+    for (int index = 0; index < 40; index++) {
+      Reconciler source = createReconciler("source-" + index);
+      source.applyStatement(BOOK, source.beginStatement(BOOK), createStatement());
+    }
+    for (int index = 0; index < 128; index++) {
+      applyCopy(createAmendment(ReportType.CORRECTION, "c" + index, "t" + index, 1));
+    }
+    book.advanceTime(Duration.ofSeconds(3));
+    assertTrue(renewLease().needsStatement());
+    assertTrue(book.getAccessedRowCount() <= 4096, "rowCount=" + book.getAccessedRowCount());
+  }
+
   private void applyCopy(OrderReport execution) {
     OrderReport copy = execution.toBuilder().setCopy(true).setNumber(++copyCount, true).build();
     assertEquals(UNKNOWN_TRADE, copySource.applyReport(BOOK, copy).status());

@@ -127,6 +127,8 @@ final class SimulatedCaller {
                         .getClient()
                         .updateAsync(
                             (Processor<Object, ?>) arguments[0], (long) arguments[1], arguments[2]);
+                case "readAsync" ->
+                    process.getClient().readAsync((long) arguments[0], (Row<?>[]) arguments[1]);
                 case "read" ->
                     caller.awaitCall(() ->
                         process

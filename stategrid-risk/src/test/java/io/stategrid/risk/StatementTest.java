@@ -1,5 +1,7 @@
 package io.stategrid.risk;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.stategrid.risk.RiskStatus.APPLIED;
 import static io.stategrid.risk.RiskStatus.HALTED;
 import static io.stategrid.risk.RiskStatus.STALE_STATEMENT;
@@ -122,16 +124,15 @@ class StatementTest extends BookFixture {
     assertHeadroom(890);
   }
 
-  @Test
-  void statementStartsAtCursorWhileTradesAreRetained() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 30})
+  void statementStartsAtCursorWhileTradesAreRetained(int retentionDays) {
+    book.setExecutionRetention(Duration.ofDays(retentionDays));
     long cursorMs = reconciler.getState(BOOK).fromMs();
     book.advanceTime(Duration.ofDays(10));
     long cutoffMs = book.getWallTimeMs();
     book.putRecord(ImportCutoff.TABLE, ImportCutoff.KEY, new ImportCutoff(cutoffMs, cutoffMs, 1));
-    assertEquals(cutoffMs, reconciler.getState(BOOK).fromMs());
-    RiskModel model = new RiskModel(Duration.ofDays(30));
-    assertEquals(
-        cursorMs, new Reconciler(book.createGrid(() -> {}), model, SOURCE).getState(BOOK).fromMs());
+    assertEquals(retentionDays < 10 ? cutoffMs : cursorMs, reconciler.getState(BOOK).fromMs());
   }
 
   @Test

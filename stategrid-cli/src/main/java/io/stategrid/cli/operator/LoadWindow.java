@@ -1,5 +1,7 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.LoadResult;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
@@ -15,14 +17,14 @@ import java.util.function.Supplier;
 /**
  * Keeps a limited number of loads in flight. A load is idempotent, so one that ends as {@code
  * NOT_APPLIED} or {@code UNKNOWN} is repeated. A batch whose execution logs have too many rows for
- * one update is halved. For one thread.
+ * one update is halved, and a single position's log is compacted. For one thread.
  */
 public final class LoadWindow {
   private record Load<R>(
       long book,
       Supplier<CompletableFuture<UpdateResult<R>>> submission,
       Consumer<R> resultHandler,
-      Supplier<List<Load<R>>> splitter) {}
+      Supplier<List<Load<?>>> splitter) {}
 
   private record Attempt<R>(Load<R> load, int number, CompletableFuture<UpdateResult<R>> result) {}
 
@@ -65,15 +67,37 @@ public final class LoadWindow {
   private <A, R> Load<R> createLoad(
       Processor<A, R> processor, long book, A arguments, Consumer<R> resultHandler) {
     Class<A> type = processor.getArgumentSchema().getRecordType();
+    Supplier<CompletableFuture<UpdateResult<R>>> submission =
+        () -> grid.updateAsync(processor, book, arguments);
     return new Load<>(
         book,
-        () -> grid.updateAsync(processor, book, arguments),
+        submission,
         resultHandler,
-        () ->
-            (arguments instanceof BookLoad load ? load.splitBatch() : List.<BookLoad>of())
-                .stream()
-                    .map(half -> createLoad(processor, book, type.cast(half), resultHandler))
-                    .toList());
+        () -> {
+          if (!(arguments instanceof BookLoad load)) {
+            return List.of();
+          }
+          BookLoad compaction = load.createCompaction();
+          if (load.splitBatch().isEmpty() && compaction != null) {
+            Load<R> lastLoad = new Load<>(book, submission, resultHandler, List::of);
+            return List.of(createCompaction(book, compaction, lastLoad));
+          }
+          return load.splitBatch().stream()
+              .<Load<?>>map(half -> createLoad(processor, book, type.cast(half), resultHandler))
+              .toList();
+        });
+  }
+
+  /** Returns a load that is repeated while it merges rows, and is then followed by {@code next}. */
+  private Load<LoadResult> createCompaction(long book, BookLoad compaction, Load<?> next) {
+    return createLoad(
+        RiskModel.LOAD_BOOK,
+        book,
+        compaction,
+        result -> {
+          Load<?> load = result.createdCount() > 0 ? createCompaction(book, compaction, next) : next;
+          startAttempt(load, 1);
+        });
   }
 
   private <R> void startAttempt(Load<R> load, int number) {
@@ -88,12 +112,12 @@ public final class LoadWindow {
 
   private <R> void awaitAttempt(Attempt<R> attempt) {
     UpdateResult<R> result = attempt.result().join();
-    List<Load<R>> halves =
+    List<Load<?>> smallerLoads =
         String.valueOf(result.error()).contains(ROW_LIMIT_ERROR)
             ? attempt.load().splitter().get()
             : List.of();
-    if (!halves.isEmpty()) {
-      halves.forEach(half -> startAttempt(half, 1));
+    if (!smallerLoads.isEmpty()) {
+      smallerLoads.forEach(load -> startAttempt(load, 1));
     } else if (result.outcome() == Outcome.APPLIED) {
       attempt.load().resultHandler().accept(result.getValueOrThrow());
     } else if (result.outcome() != Outcome.REJECTED && attempt.number() < maxAttemptCount) {

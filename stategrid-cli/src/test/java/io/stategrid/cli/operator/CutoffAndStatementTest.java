@@ -1,5 +1,8 @@
 package io.stategrid.cli.operator;
 
+import java.time.Duration;
+import java.nio.ByteBuffer;
+import io.stategrid.UpdateResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
@@ -110,6 +113,33 @@ final class CutoffAndStatementTest {
     cluster
         .runCommand("get", 1, 100, 227)
         .assertMatches(0, "100: quantity=773 ", "227: quantity=773 ");
+  }
+
+  /** Position 7 is in the file, and position 8 is flattened. */
+  @Test
+  void loadsPositionsWhoseLogsOfRelease4ExceedTheRowsOfOneUpdate() throws IOException {
+    @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
+    record Page(long pageIndex, long earlierMaxTimeMs, byte[] entries) {}
+    Table<Page> table =
+        Table.ofReplicasOnly(RiskModel.EXECUTION_LOG_NAME, Page.class, Duration.ofDays(1));
+    int lastIndex = 5000;
+    List<CompletableFuture<UpdateResult<Void>>> results = new ArrayList<>();
+    for (long instrument = 7; instrument <= 8; instrument++) {
+      for (int index = 0; index <= lastIndex; index++) {
+        long timeMs = cutoff.toEpochMilli() + index;
+        byte[] entry = ByteBuffer.allocate(24).putLong(1).putLong(timeMs).putLong(timeMs).array();
+        Page page = new Page(index, timeMs - 1, entry);
+        results.add(
+            index == lastIndex
+                ? grid.putAsync(table, 1, instrument, page)
+                : grid.putAsync(table, 1, instrument + "/" + index, page));
+      }
+    }
+    results.forEach(result -> assertEquals(Outcome.APPLIED, result.join().outcome()));
+
+    overwritePositions("1,7,300,10,", "--name=today").assertMatches(0);
+
+    cluster.runCommand("get", 1, 7, 8).assertMatches(0, "7: quantity=5301 ", "8: quantity=5001 ");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.stategrid.internal.execution;
 
+import java.time.Duration;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
@@ -43,6 +44,16 @@ final class ContextHandle implements ProcessorContext {
   @Override
   public long getClusterValue(String name) {
     return getInvocation().getClusterValue(name);
+  }
+
+  @Override
+  public @Nullable Duration getRetention(Table<?> table) {
+    return getInvocation().getRetention(table);
+  }
+
+  @Override
+  public long getMinExpiredAgeMs(Table<?> table) {
+    return getInvocation().getMinExpiredAgeMs(table);
   }
 
   @Override

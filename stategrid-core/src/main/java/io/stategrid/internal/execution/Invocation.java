@@ -1,5 +1,6 @@
 package io.stategrid.internal.execution;
 
+import java.time.Duration;
 import io.stategrid.GridException;
 import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
@@ -81,6 +82,7 @@ final class Invocation implements ProcessorContext {
 
   private final DeclarationGate declarations;
   private final Int2ObjectHashMap<RowPool> pools = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<Duration> retentionsByTableId = new Int2ObjectHashMap<>();
   private final int[] accessedIndexes = new int[MAX_ROW_COUNT];
   private final short[] buckets = new short[BUCKET_COUNT];
 
@@ -317,7 +319,22 @@ final class Invocation implements ProcessorContext {
   }
 
   void setCatalog(Catalog catalog) {
+    if (catalog != this.catalog) {
+      retentionsByTableId.clear();
+      retentionsByTableId.putAll(catalog.getRetentions());
+    }
     this.catalog = catalog;
+  }
+
+  @Override
+  public @Nullable Duration getRetention(Table<?> table) {
+    Duration retention = retentionsByTableId.get(table.getId());
+    return retention != null ? retention : table.getRetention();
+  }
+
+  @Override
+  public long getMinExpiredAgeMs(Table<?> table) {
+    return getSource().getTime().getMinExpiredAgeMs(table.getId(), startNs);
   }
 
   @Override

@@ -48,6 +48,22 @@ final class AppendHistory {
     return index;
   }
 
+  /**
+   * Returns the least age of the updates up to {@code index}, or {@link Long#MAX_VALUE} if none has
+   * a point. The next point says nothing, because an idle partition appends only system entries.
+   */
+  long findMinAgeMs(long index, long nowMs) {
+    for (int i = points.size() - 1; i >= 0; i--) {
+      Point point = points.get(i);
+      if (point.index() <= index) {
+        long ageMs = Math.max(0, nowMs - point.timeMs());
+        long errorMs = Math.max(RESOLUTION_MS, ExpiryMarks.getIntervalMs(ageMs));
+        return point.index() == index ? ageMs : Math.max(0, ageMs - errorMs);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /** Adds a point at or before {@code nowMs}, makes {@code row} its system row, and returns it. */
   RowData addPoint(long lastIndex, long timeMs, long nowMs, RowData row) {
     long key = allocateKey(nowMs);

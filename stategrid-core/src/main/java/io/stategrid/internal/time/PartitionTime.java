@@ -181,6 +181,18 @@ public final class PartitionTime {
     return tableIndex >= 0 && storedRow.getVersion() <= getMarks(tableIndex).getExpiredVersion();
   }
 
+  /** Implements {@link io.stategrid.ProcessorContext#getMinExpiredAgeMs}, on the lower clock. */
+  public long getMinExpiredAgeMs(int tableId, long nowNs) {
+    int tableIndex = retentions.findTableIndex(tableId);
+    long expiredVersion = tableIndex < 0 ? 0 : getMarks(tableIndex).getExpiredVersion();
+    if (expiredVersion == 0) {
+      return Long.MAX_VALUE;
+    }
+    long nowMs =
+        lowerRecord != null ? lowerRecord.timeMs() : NANOSECONDS.toMillis(nowNs) + lowerOffsetMs;
+    return history.findMinAgeMs(expiredVersion, nowMs);
+  }
+
   /** Returns the upper clock, for a processor whose call began at {@code callStartNs}. */
   public long readPartitionTimeMs(long callStartNs) {
     dueTimeNs = Math.min(dueTimeNs, recordTimeNs + MILLISECONDS.toNanos(RECORD_INTERVAL_MS));

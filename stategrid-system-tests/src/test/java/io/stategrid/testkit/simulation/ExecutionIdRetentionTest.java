@@ -1,5 +1,7 @@
 package io.stategrid.testkit.simulation;
 
+import io.stategrid.Table;
+import io.stategrid.Processor;
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -25,6 +27,19 @@ import org.opentest4j.AssertionFailedError;
 
 /** The memory and the lifetime of fills' execution ids, in simulated time. */
 class ExecutionIdRetentionTest {
+  record Age(long ageMs) {}
+
+  private static final Processor<Age, Age> READ_AGE =
+      Processor.of(
+          "read_age",
+          1,
+          Age.class,
+          Age.class,
+          (context, _, result) ->
+              result.set(
+                  new Age(
+                      context.getMinExpiredAgeMs(Table.ofReplicasOnly("risk.trades", Age.class)))));
+
   private RiskModel model = new RiskModel();
 
   @ParameterizedTest
@@ -103,6 +118,53 @@ class ExecutionIdRetentionTest {
     }
   }
 
+  @Test
+  void idsFollowRetentionThatOperatorHasShortened() {
+    try (CounterCluster grid = createCluster(1)) {
+      Random random = new Random(1);
+      assertFills(grid, RiskStatus.APPLIED, 1);
+      CatalogChanges.applyChange(
+          grid.cluster, CatalogChange.setRetention("risk.executions", Duration.ofSeconds(4)));
+      long[] ids = {2, random.nextLong()};
+      assertFills(grid, RiskStatus.APPLIED, ids);
+      for (int second = 1; second <= 6; second++) {
+        grid.cluster.runFor(Duration.ofSeconds(1));
+        assertFills(grid, RiskStatus.APPLIED, 2 + second, random.nextLong());
+        if (second <= 3) {
+          assertFills(grid, RiskStatus.DUPLICATE, ids);
+        }
+      }
+      assertFills(grid, RiskStatus.APPLIED, ids);
+      assertFills(grid, RiskStatus.APPLIED, 1);
+    }
+  }
+
+  /** No update sees the short retention. An idle period must not make the age look lower. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processorLearnsAgeOfTradesThatEarlierRetentionHasExpired(boolean isShortened) {
+    model = new RiskModel(Duration.ofSeconds(20));
+    try (CounterCluster grid = createCluster(1)) {
+      TradeArguments trade = new TradeArguments(1, 1, 10_000, "a", "");
+      grid.getPrimary().getClient().update(model.getTradeProcessor(), KEY, trade);
+      grid.cluster.runFor(Duration.ofSeconds(6));
+      assertEquals(Long.MAX_VALUE, readMinExpiredAgeMs(grid));
+      for (int seconds : isShortened ? new int[] {3, 20} : new int[0]) {
+        CatalogChanges.applyChange(
+            grid.cluster, CatalogChange.setRetention("risk.trades", Duration.ofSeconds(seconds)));
+        grid.cluster.runFor(Duration.ofSeconds(1));
+      }
+      grid.getPrimary().kill();
+      grid.cluster.runFor(Duration.ofSeconds(isShortened ? 2 : 60));
+      long ageMs = readMinExpiredAgeMs(grid);
+      assertTrue(isShortened ? ageMs > 3000 && ageMs < 11_000 : ageMs > 18_000, "ageMs=" + ageMs);
+    }
+  }
+
+  private static long readMinExpiredAgeMs(CounterCluster grid) {
+    return grid.getPrimary().getClient().update(READ_AGE, KEY, new Age(0)).value().ageMs();
+  }
+
   private static void assertDayFits(CounterCluster grid, long startBytes, int fillCount) {
     long bytesPerFill =
         (getStatistic(grid.getPrimary(), "row_memory_bytes") - startBytes) / fillCount;
@@ -111,7 +173,7 @@ class ExecutionIdRetentionTest {
   }
 
   private CounterCluster createCluster(long seed) {
-    CounterCluster grid = new CounterCluster(seed, 3, model::registerWith);
+    CounterCluster grid = new CounterCluster(seed, 3, builder -> model.registerWith(builder).addProcessor(READ_AGE));
     grid.getPrimary().getClient().update(RiskModel.CREATE_BOOK, KEY, new AmountArguments(1));
     grid.getPrimary().getClient().update(RiskModel.MARK, KEY, new MarkArguments(1, 10_000, 0));
     return grid;

@@ -25,6 +25,8 @@ final class BacklogLimiter {
   /** Below half of the timeout, which a late update has left when it is sent. */
   private static final int MAX_WAITS_IN_FLIGHT = 3;
 
+  private static final double ROUND_TRIP_MARGIN = 1.25;
+
   private final long maxWaitNs;
 
   /** How many updates one session may have in flight. Without a backlog, nobody writes it. */
@@ -47,9 +49,16 @@ final class BacklogLimiter {
     return sessionLimit;
   }
 
-  /** Returns how many requests may be sent without a result. */
-  long getMaxSentCount() {
-    return (long) MAX_WAITS_IN_FLIGHT * maxBacklogCount;
+  /**
+   * Returns how many requests may be sent without a result. Those of less than one round trip would
+   * lower the measured rate, and so this count, without end.
+   *
+   * @param idleLatencyNs the round trip of a request that no other one precedes
+   */
+  long getMaxSentCount(long idleLatencyNs) {
+    double waitCount = ROUND_TRIP_MARGIN * idleLatencyNs / maxWaitNs;
+    return (long)
+        (Math.clamp(waitCount, MAX_WAITS_IN_FLIGHT, 2 * MAX_WAITS_IN_FLIGHT) * maxBacklogCount);
   }
 
   void recordResult(long nowNs) {

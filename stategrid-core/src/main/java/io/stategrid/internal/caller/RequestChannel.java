@@ -46,6 +46,10 @@ final class RequestChannel {
   private final TimeoutStreak timeoutStreak;
   private final BacklogLimiter backlogLimiter;
   private final RoundTripProbe roundTrip = new RoundTripProbe();
+
+  /** Measures only the requests that are sent while no other one awaits its result. */
+  private final RoundTripProbe idleRoundTrip = new RoundTripProbe();
+
   private final OverloadState overload = new OverloadState();
   private final ResultReceipt receipt = new ResultReceipt();
   private final LongCall longCall = new LongCall();
@@ -141,6 +145,7 @@ final class RequestChannel {
   void checkOverload(@Nullable SendWindow window) {
     if (window == null) {
       roundTrip.discardSample();
+      idleRoundTrip.discardSample();
     }
     if (window != null || hasUnsentUpdates()) {
       overload.setWindow(window);
@@ -252,7 +257,9 @@ final class RequestChannel {
       repeatRequestsOfLostResults(runTimeNs);
     }
     long limit = Math.min(failLateUpdates(), awaitedSequence + MAX_SENT_COUNT);
-    limit = Math.min(limit, awaitedSequence + backlogLimiter.getMaxSentCount());
+    limit =
+        Math.min(
+            limit, awaitedSequence + backlogLimiter.getMaxSentCount(idleRoundTrip.getLatencyNs()));
     limit = Math.min(limit, longCall.getSendLimit(awaitedSequence, sendEpoch, runTimeNs));
     int remainingBytes = budgetBytes;
     long firstUnsentSequence = unsentSequence;
@@ -265,6 +272,9 @@ final class RequestChannel {
     }
     if (unsentSequence > firstUnsentSequence) {
       roundTrip.recordSend(unsentSequence - 1, context.getNowNs());
+      if (firstUnsentSequence == awaitedSequence) {
+        idleRoundTrip.recordSend(firstUnsentSequence, context.getNowNs());
+      }
     }
     return remainingBytes;
   }
@@ -542,6 +552,7 @@ final class RequestChannel {
       recordProgress();
     }
     roundTrip.recordProgress(awaitedSequence, context.getNowNs());
+    idleRoundTrip.recordProgress(awaitedSequence, context.getNowNs());
     sendSequence = Math.max(sendSequence, awaitedSequence);
     unsentSequence = Math.max(unsentSequence, awaitedSequence);
   }

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Every release reads these files first and refuses a version that it does not know, so the
- * version stands for all formats of the directory. Raise it when any of them changes, or when an earlier release would misread the rows of the risk model.
+ * version stands for all formats of the directory. Raise it when any of them changes, or when an
+ * earlier release would misread the rows of the risk model.
  */
 final class MirroredFile implements Closeable {
   private static final System.Logger LOGGER = MemberLogger.of(MirroredFile.class);

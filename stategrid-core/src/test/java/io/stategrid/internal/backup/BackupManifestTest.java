@@ -33,7 +33,8 @@ final class BackupManifestTest {
         .order(ByteOrder.LITTLE_ENDIAN)
         .putLong(bodyLength, BackupManifest.computeChecksum(bytes, bodyLength));
 
-    GridException failure = assertThrows(GridException.class, () -> BackupManifest.decode(PATH, bytes));
+    GridException failure =
+        assertThrows(GridException.class, () -> BackupManifest.decode(PATH, bytes));
 
     assertTrue(failure.getMessage().contains("formatVersion=3"), failure.getMessage());
   }

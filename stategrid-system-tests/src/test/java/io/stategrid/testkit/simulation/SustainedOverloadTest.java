@@ -173,6 +173,31 @@ class SustainedOverloadTest {
     assertTrue(getCount(Outcome.NOT_APPLIED) > 0, "the backlog has not reached update_timeout");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1300})
+  void backlogEndsAlthoughRoundTripTakesOverAThirdOfTimeout(int roundTripMs) {
+    SimulatedProcess caller = nonReplicas.getFirst();
+    delayMessages(caller, MessageType.RESULTS, Duration.ofMillis(roundTripMs));
+    Value<Counter> arguments = slowIncrement.getArgumentSchema().newValue();
+    arguments.set(new Counter(0, "x".repeat(1000)));
+    List<UpdateSession> sessions = new ArrayList<>();
+
+    // 400 calls a second for 10 s, and then 50. A session for each call stands for futures.
+    for (int step = 0; step < 400; step++) {
+      for (int count = step < 100 ? 40 : 5; count > 0; count--) {
+        sessions.add(caller.getNode().openSession(1));
+        assertTrue(sessions.getLast().trySubmit(slowIncrement, KEY, arguments, 0));
+      }
+      grid.cluster.runFor(Duration.ofMillis(100));
+    }
+    grid.cluster.runFor(UPDATE_TIMEOUT);
+
+    sessions
+        .subList(sessions.size() - 250, sessions.size())
+        .forEach(session -> session.poll(each -> outcomeCounts[each.getOutcome().ordinal()]++));
+    assertEquals(250, getCount(Outcome.APPLIED));
+  }
+
   @Test
   void skippedUpdateCompletesOnlyAtItsDeadline() {
     SimulatedProcess caller = nonReplicas.getFirst();

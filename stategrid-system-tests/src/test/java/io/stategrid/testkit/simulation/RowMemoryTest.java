@@ -17,7 +17,9 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.Value;
+import io.stategrid.internal.config.Capacities;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,17 @@ class RowMemoryTest {
 
   private static final long MIB = 1 << 20;
   private static final int ROW_LENGTH = 8000;
+
+  /** What such a row counts in an owner: once in its replica, and once in its copy. */
+  private static final long ROW_BYTES = 2 * (ROW_LENGTH + 161);
+
+  /**
+   * One tick each: the entry reaches the backup, which applies it, then announces its usage, and the
+   * primary receives that. Such a row exceeds a simulated batch, so it is not deferred for longer.
+   */
+  private static final Duration ANNOUNCEMENT_DELAY =
+      Duration.ofNanos(4 * Capacities.SMALL.minTickIntervalNs());
+
   private static final Table<Blob> COPIED = Table.of("copied", Blob.class);
   private static final Table<Blob> UNCOPIED = Table.ofReplicasOnly("uncopied", Blob.class);
   private static final Table<Blob> EXPIRING =
@@ -97,10 +110,12 @@ class RowMemoryTest {
     while (getStatistic(smallest, "row_memory_bytes") < 0.9 * MIB) {
       assertEquals(Outcome.APPLIED, put(COPIED, rowCount++, ROW_LENGTH).outcome());
     }
+    cluster.runFor(ANNOUNCEMENT_DELAY);
     assertEquals(List.of(Severity.WARNING), getSeverities(smallest));
-    rowCount = fillTable(COPIED, rowCount);
+    rowCount = fillTable(COPIED, rowCount, ANNOUNCEMENT_DELAY);
 
-    assertEquals(MIB, getStatistic(smallest, "row_memory_bytes"), 6.0 * ROW_LENGTH);
+    long usedBytes = getStatistic(smallest, "row_memory_bytes");
+    assertTrue(MIB <= usedBytes && usedBytes < MIB + ROW_BYTES, "usedBytes=" + usedBytes);
     assertEquals(List.of(Severity.UPDATES_FAIL), getSeverities(smallest));
     assertEquals(List.of(), getSeverities(cluster.getProcesses().getFirst()));
     assertEquals(ReadStatus.ABSENT, read(COPIED, rowCount));
@@ -116,6 +131,26 @@ class RowMemoryTest {
     deleteRows(COPIED, 20);
     assertEquals(List.of(), getSeverities(smallest));
     assertEquals(Outcome.APPLIED, put(COPIED, rowCount, ROW_LENGTH).outcome());
+  }
+
+  @Test
+  void insertsWithoutPauseExceedLimitOnlyUntilItsAnnouncement() {
+    SimulatedProcess smallest = startHosts(3, MIB);
+    List<Long> resultTimesNs = new ArrayList<>();
+    UpdateResult<Void> result;
+    while ((result = put(COPIED, resultTimesNs.size(), ROW_LENGTH)).outcome() == Outcome.APPLIED) {
+      resultTimesNs.add(cluster.getScheduler().getNowNs());
+    }
+    assertRejected(result);
+    cluster.runFor(ANNOUNCEMENT_DELAY);
+
+    // The last insert began with the result before it. The owner had room after the older inserts.
+    long countedUntilNs = resultTimesNs.get(resultTimesNs.size() - 2) - ANNOUNCEMENT_DELAY.toNanos();
+    long uncountedRowCount = resultTimesNs.stream().filter(timeNs -> timeNs > countedUntilNs).count();
+    long usedBytes = getStatistic(smallest, "row_memory_bytes");
+    assertTrue(
+        MIB <= usedBytes && usedBytes < MIB + uncountedRowCount * ROW_BYTES,
+        "usedBytes=" + usedBytes + " uncountedRowCount=" + uncountedRowCount);
   }
 
   @Test
@@ -420,14 +455,19 @@ class RowMemoryTest {
     return last;
   }
 
-  /** Inserts from {@code firstKey} on, and returns the first key that is rejected. */
   private int fillTable(Table<Blob> table, int firstKey) {
+    return fillTable(table, firstKey, Duration.ZERO);
+  }
+
+  /** Inserts from {@code firstKey} on, and returns the first key that is rejected. */
+  private int fillTable(Table<Blob> table, int firstKey, Duration interval) {
     for (int key = firstKey; key < 1000; key++) {
       UpdateResult<Void> result = put(table, key, ROW_LENGTH);
       if (result.outcome() != Outcome.APPLIED) {
         assertRejected(result);
         return key;
       }
+      cluster.runFor(interval);
     }
     throw new IllegalStateException("no insert was rejected");
   }

@@ -3,6 +3,7 @@ package io.stategrid.internal.transport;
 import io.stategrid.internal.clock.ClockBounds;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,18 @@ final class PeerTable {
           .thenComparing(peer -> !peer.isUp())
           .thenComparingLong(Peer::memberId);
 
+  /**
+   * A pending call may keep the bounds of a host that leaves and is admitted again. Each command is
+   * a new host, so only this many are remembered.
+   */
+  static final int MAX_FORMER_HOST_COUNT = 1024;
+
   private final long localMemberId;
   private final long localHostId;
   private final ClockBounds localBounds = ClockBounds.createExact();
 
-  /** Never shrinks: a reader may keep the bounds of a host that leaves and is admitted again. */
-  private final Long2ObjectHashMap<ClockBounds> boundsByHostId = new Long2ObjectHashMap<>();
+  /** In the order in which the hosts were last present. */
+  private final LinkedHashMap<Long, ClockBounds> boundsByHostId = new LinkedHashMap<>();
 
   private Long2ObjectHashMap<Link> linksByMemberId = new Long2ObjectHashMap<>();
   private Long2ObjectHashMap<RemoteHost> hostsById = new Long2ObjectHashMap<>();
@@ -61,6 +68,9 @@ final class PeerTable {
       }
     }
     hosts.forEach(RemoteHost::locateRelay);
+    while (boundsByHostId.size() > hosts.size() + MAX_FORMER_HOST_COUNT) {
+      boundsByHostId.pollFirstEntry();
+    }
   }
 
   /** Returns the other hosts in the order of their ids. */
@@ -90,6 +100,7 @@ final class PeerTable {
       host = new RemoteHost(hostId, boundsByHostId.computeIfAbsent(hostId, _ -> new ClockBounds()));
       host.health.restartTimeout(nowNs);
     }
+    boundsByHostId.putLast(hostId, host.clockBounds);
     host.members.clear();
     hostsById.put(hostId, host);
     hosts.add(host);

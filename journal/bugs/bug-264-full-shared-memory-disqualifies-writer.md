@@ -1,8 +1,13 @@
-# A moment of full shared memory disqualifies a process as the writer for good
+# A moment of full shared memory disqualified a process as the writer for good
 
-- **State:** Open.
-- **Found by:** independent, model-run review of release 0.4.
-- **How it showed:** In simulation, the host had no standby 40 s after the space had returned.
-- **Cause:** No transition leads back from the withdrawal.
-- **Direction:** Not attempted.
-- **Test:** `OpenOutagesTest.hostRegainsStandbyAfterSharedMemoryWasFull` is expected to fail.
+- **State:** Fixed.
+- **Found by:** independent, model-run review of release 0.4, and then reproduced on real processes.
+- **How it showed:** A file filled the tmpfs of a host with four members for 8 s. If the standby was killed meanwhile, the host had none 40 s after the file's deletion. If the copy had to grow, all four kept private copies.
+- **Cause:** No transition led back from the withdrawal.
+- **Fix:** `SharedMemoryShortage` replaces the flag. It reads the free space once a second, and ends when 1.25 copies fit. The process is then a candidate again, and a private copy counts as a vacancy.
+  A new copy first checks that its import fits, and prepares pages for the source's allocated bytes instead of its whole length, so deleting rows makes room too.
+- **Rejected:** Repeating the attempt on a timer. Each attempt fills the file system up to its reserve, so the leader's next growth can fail. In simulation it also repeated imports without end.
+  A timer remains for failures that the free space does not explain, and doubles up to 64 s.
+- **Cost:** The process that replaces its private copy forwards its reads during the import, since a member runs one writer. Its siblings keep theirs until the shared one is ready.
+- **Test:** `HostCopyTest.hostRegainsStandbyAfterSharedMemoryWasFull`, `hostThatOutgrowsTwoCopiesKeepsOneAndRepeatsNoImport` and `hostWithoutSharedMemoryUsesPrivateCopiesUntilItHasSome`. The last used to start another process after the space had returned; now it needs none.
+  Each fails if the shortage never ends, and if it ends without a look at the free space.

@@ -78,7 +78,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 592 | [A blocking order check forwarded one read after another](bug-592-sum-forwards-reads-in-sequence.md) |
 | 263 | [At a full row memory, fills were rejected, releases repeated without end, and allowances kept accepting](bug-263-orders-at-full-row-memory.md) |
 | 264 | [an allowance stops refilling after 9.2e14 currency units](bug-264-allowance-total-exhausted.md) |
-| 264 | [A moment of full shared memory disqualifies a process as the writer for good](bug-264-full-shared-memory-disqualifies-writer.md) |
+| 264 | [A moment of full shared memory disqualified a process as the writer for good](bug-264-full-shared-memory-disqualifies-writer.md) |
+| 264 | [An owner's heap grew with each join of another member](bug-264-heap-grows-with-joins.md) |
 | 265 | [An order could not be canceled after a statement had listed its pending request](bug-265-cancel-after-pending-entry.md) |
 | 266 | [A replacement that was confirmed only with PossResend was ignored](bug-266-resent-confirmation.md) |
 | 267 | [Each clean nightly stop leaked every open allowance](bug-267-nightly-stop-leaks-allowances.md) |
@@ -209,6 +210,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
 |  | [Leads after the work on speed](leads-after-speed-work.md) |
+| O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |
 |  | [The repetition of an interrupted import left its books halted](bug-new-repeated-import-leaves-halt.md) |

@@ -37,7 +37,7 @@ A private copy's range is not reused. It is replaced only when shared memory is 
 
 **2. After a deletion of the copies' files, a new member could read a standby for ever.** The leader keeps its unlinked mapping, and a later standby has a file again. A new member saw
 only that one, took it for the leader, and had reads refused without end. It now writes a copy if only a standby has been visible for 500 ms.
-The host can then have two leaders until a restart, which costs memory only. Test: `HostCopyTest.memberThatFindsOnlyAStandbyAfterADeletionOfFilesGetsAFreshCopy`.
+The host could then have two leaders until a restart, which is [fixed](../bugs/bug-o86-deleted-copy-files.md). Test: `HostCopyTest.memberThatFindsOnlyAStandbyAfterADeletionOfFilesGetsAFreshCopy`.
 The first version of that test passed without the fix: it measured the longest outage in whole milliseconds, and each refused read wakes the standby.
 
 ## Runs

@@ -38,6 +38,7 @@ final class Candidacy {
   private static final long MAX_PAUSE_INTERVAL_NS = 5_000_000_000L;
 
   private final MemberContext context;
+  private final SharedMemoryShortage shortage;
   private boolean isOwner;
   private boolean isMemoryFull;
   private boolean isWithdrawn;
@@ -54,8 +55,9 @@ final class Candidacy {
   private long reportIntervalNs;
   private long nextReportNs;
 
-  Candidacy(MemberContext context) {
+  Candidacy(MemberContext context, SharedMemoryShortage shortage) {
     this.context = context;
+    this.shortage = shortage;
   }
 
   /**
@@ -91,13 +93,13 @@ final class Candidacy {
     this.isMemoryFull = isMemoryFull;
   }
 
-  /** Makes this process ineligible for good. */
+  /** Makes this process ineligible, because its member is leaving. */
   void withdraw() {
     isWithdrawn = true;
   }
 
   boolean isEligible() {
-    return !isWithdrawn;
+    return !isWithdrawn && !shortage.isActive();
   }
 
   void recordPause(long durationNs) {
@@ -121,7 +123,7 @@ final class Candidacy {
       hasInheritedPauses = nowNs < writerPauseExpiryNs;
     }
     boolean keepsPausing = !hasInheritedPauses && pauseLimitStartNs < nowNs - LASTING_PAUSES_NS;
-    if (isWithdrawn) {
+    if (!isEligible()) {
       return 0;
     }
     return ELIGIBLE

@@ -3,6 +3,7 @@ package io.stategrid.internal.copy;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.History;
 import io.stategrid.internal.platform.Platform;
+import io.stategrid.internal.platform.SharedMemoryException;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.CopyReader;
@@ -115,6 +116,9 @@ final class CopyDirectory {
     if (!closedIds.isEmpty()) {
       closedIds.removeIfLong(closed -> Arrays.stream(mappingIds).noneMatch(id -> id == closed));
     }
+    for (int i = 0; i < copies.size(); i++) {
+      copies.get(i).isListed = Arrays.binarySearch(mappingIds, copies.get(i).mappingId) >= 0;
+    }
     for (long mappingId : mappingIds) {
       if (((mappingId ^ mappingPrefix) & KEY_MASK) != 0
           || isMapped(mappingId)
@@ -164,9 +168,16 @@ final class CopyDirectory {
   /**
    * Creates an empty copy, which the other processes find after {@link #publishCopy}.
    *
-   * @throws io.stategrid.internal.platform.SharedMemoryException if a shared one does not fit
+   * @throws SharedMemoryException if a shared one does not fit, with the rows that it will import
    */
   KnownCopy createCopy(long term) {
+    long availableLength = term == KnownCopy.PRIVATE_TERM ? Long.MAX_VALUE : readAvailableLength();
+    long length = estimateCopyLength();
+    if (length > 0 && length > availableLength) {
+      throw new SharedMemoryException(
+          "the copy needs length=%d bytes, and %d are available beside the reserve for rings"
+              .formatted(length, Math.max(0, availableLength)));
+    }
     long mappingId =
         (mappingPrefix & KEY_MASK) | (mixBits(context.getMemberId() + ++createdCount) & ~KEY_MASK);
     CopyMemory memory =
@@ -179,6 +190,18 @@ final class CopyDirectory {
     memory.setControlWord(CopyLayout.TERM, term);
     writeHistory(memory);
     return known;
+  }
+
+  long readAvailableLength() {
+    return platform.mappings().readAvailableLength();
+  }
+
+  /** Returns the length of a new copy after its import, which omits the sources' free gaps. */
+  long estimateCopyLength() {
+    return listSources().stream()
+        .mapToLong(source -> source.getHeaderWord(CopyLayout.ALLOCATED_BYTES))
+        .max()
+        .orElse(0);
   }
 
   void publishCopy(CopyMemory memory) {
@@ -279,7 +302,7 @@ final class CopyDirectory {
     for (int i = 0; i < copies.size(); i++) {
       KnownCopy known = copies.get(i);
       if ((mustBeLive ? known.isLive() : known.isTrusted)
-          && (highest == null || known.outranks(highest))) {
+          && (highest == null || (mustBeLive ? known.isBetterLeaderThan(highest) : known.outranks(highest)))) {
         highest = known;
       }
     }

@@ -69,7 +69,6 @@ public final class CopyWriter {
     // A change of the relay causes a gap in every partition.
     fetchScheduler.prepareBuffers(copies.length);
     importer = sources.isEmpty() ? null : new CopyImporter(context, sources, copies);
-    memory.reserve(sources.stream().mapToLong(copy -> copy.rows.getUsedLength()).max().orElse(0));
     memory.setControlWord(
         CopyLayout.STATE, importer == null ? CopyLayout.READY : CopyLayout.LOADING);
   }

@@ -74,10 +74,11 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     context.addProblemSource(readLeadMonitor);
     CopyLayout layout = new CopyLayout(partitionCount);
     directory = new CopyDirectory(context, platform, layout);
-    candidacy = new Candidacy(context);
+    SharedMemoryShortage shortage = new SharedMemoryShortage(directory);
+    candidacy = new Candidacy(context, shortage);
     selector = new SuccessorSelector(context);
     fetchScheduler = new FetchScheduler(context, pool, reorderMeter::getHoldTimeNs);
-    election = new WriterElection(context, directory, layout, candidacy, selector, fetchScheduler);
+    election = new WriterElection(context, directory, layout, candidacy, shortage, selector, fetchScheduler);
     applyRole();
   }
 
@@ -319,7 +320,7 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
       candidacy.recordPause(gapNs);
     }
     directory.refreshCopies(knownState, Math.min(gapNs, MAX_COUNTED_GAP_NS));
-    if (directory.isDiscoveryDue() || wasPaused) {
+    if (directory.isDiscoveryDue() || wasPaused || election.hasVacancy()) {
       directory.discoverCopies();
       directory.refreshCopies(knownState, 0);
     }

@@ -34,6 +34,9 @@ final class KnownCopy {
   /** The writer was running while it was in this member's cluster state and history. */
   boolean isTrusted;
 
+  /** The last listing of the directory had its file, or was before its creation. */
+  boolean isListed = true;
+
   private long heartbeatDeadlineNs;
   private long silenceNs;
   private boolean isExpired;
@@ -96,6 +99,16 @@ final class KnownCopy {
   /** Returns whether the writer had missed a duty cycle at {@code nowNs}, the last refresh. */
   boolean isLate(long nowNs) {
     return nowNs > heartbeatDeadlineNs;
+  }
+
+  /**
+   * Orders the live copies. Of two that lead, one whose file was deleted yields, because the other's
+   * writer may have started later, and then cannot map it.
+   */
+  boolean isBetterLeaderThan(KnownCopy other) {
+    return isListed != other.isListed && Math.min(term, other.term) > STANDBY_TERM
+        ? isListed
+        : outranks(other);
   }
 
   /** Orders the copies of a host alike in all its processes. */

@@ -43,12 +43,12 @@ final class WriterElection {
   private final CopyDirectory directory;
   private final CopyLayout layout;
   private final Candidacy candidacy;
+  private final SharedMemoryShortage shortage;
   private final SuccessorSelector selector;
   private final FetchScheduler fetchScheduler;
   private final LongPredicate hasCopy;
   private @Nullable OwnCopy own;
   private boolean isLeader;
-  private boolean hasExhaustedSharedMemory;
   private long downStartNs = Long.MAX_VALUE;
   private long vacancyStartNs = Long.MAX_VALUE;
   private long onlyStandbyStartNs = Long.MAX_VALUE;
@@ -59,6 +59,7 @@ final class WriterElection {
       CopyDirectory directory,
       CopyLayout layout,
       Candidacy candidacy,
+      SharedMemoryShortage shortage,
       SuccessorSelector selector,
       FetchScheduler fetchScheduler) {
     this.fetchScheduler = fetchScheduler;
@@ -66,6 +67,7 @@ final class WriterElection {
     this.directory = directory;
     this.layout = layout;
     this.candidacy = candidacy;
+    this.shortage = shortage;
     this.selector = selector;
     hasCopy = context.getConfig().isStandbyCopy() ? directory::hasCopyOf : _ -> false;
     if (context.getConfig().getLocalCopy() == LocalCopy.PRIVATE) {
@@ -97,6 +99,9 @@ final class WriterElection {
    * this host has been refused by a copy whose writer was late.
    */
   void updateRole(ClusterState state, boolean isStalled) {
+    if (shortage.pollEnd(context.getNowNs())) {
+      LOGGER.log(Level.INFO, "shared_memory_directory has room for a copy again");
+    }
     KnownCopy leader = findActingLeader();
     if (leader != null) {
       vacancyStartNs = Long.MAX_VALUE;
@@ -114,19 +119,20 @@ final class WriterElection {
     }
   }
 
-  /** Gives up shared memory. If no sibling writes a copy, a private one follows. */
+  /** Gives up shared memory until it has room. If no sibling writes a copy, a private one follows. */
   void onExhaustion(SharedMemoryException exception) {
     context.increment(Counter.SHARED_COPY_FAILURES);
     LOGGER.log(
         Level.WARNING,
         ("this member cannot write its host's copy in shared_memory_directory=%s: %s. Unless"
-                + " another member does, it keeps a private copy, which costs memory and CPU time"
+                + " another member does, it keeps a private copy until there is room, which costs memory and CPU time"
                 + " in each process. Enlarge that file system (--shm-size in a container), or set"
                 + " local_copy=private")
             .formatted(context.getConfig().getSharedMemoryDirectory(), exception.getMessage()));
-    hasExhaustedSharedMemory = true;
-    candidacy.withdraw();
-    retireWriter();
+    shortage.recordFailure(context.getNowNs());
+    if (own != null && !own.isPrivate()) {
+      retireWriter();
+    }
   }
 
   /** Stops writing. The copy stays readable, as a source for the next one. */
@@ -142,9 +148,13 @@ final class WriterElection {
   /**
    * A standby that finds no leader takes the next term at its next check. If it does not, it
    * follows a copy whose file was deleted before this process could map it, and it is mostly stale.
+   * A private copy leads only while this process cannot write a shared one.
    */
   private @Nullable KnownCopy findActingLeader() {
     KnownCopy leader = directory.findLeader();
+    if (own != null && own.isPrivate() && own.known() == leader && candidacy.isEligible()) {
+      return null;
+    }
     long nowNs = context.getNowNs();
     boolean hasOnlyStandby =
         own == null && leader != null && leader.isStandby() && !leader.isPausing();
@@ -155,8 +165,10 @@ final class WriterElection {
   private void fillVacancy(ClusterState state) {
     long nowNs = context.getNowNs();
     vacancyStartNs = Math.min(vacancyStartNs, nowNs);
-    long takeoverTimeNs = vacancyStartNs + computeTakeoverPosition(state) * TAKEOVER_STEP_NS;
-    if (hasExhaustedSharedMemory) {
+    // Beside a private copy, the directory has not been listed just now.
+    int stepCount = computeTakeoverPosition(state) + (own == null ? 0 : 1);
+    long takeoverTimeNs = vacancyStartNs + stepCount * TAKEOVER_STEP_NS;
+    if (shortage.isActive()) {
       startWriter(KnownCopy.PRIVATE_TERM);
     } else if (nowNs >= takeoverTimeNs) {
       startWriter(computeNextTerm());
@@ -205,7 +217,7 @@ final class WriterElection {
       if (shouldWrite) {
         startWriter(shouldLead ? computeNextTerm() : KnownCopy.STANDBY_TERM);
       }
-    } else if (!shouldWrite || own.isPrivate()) {
+    } else if (!shouldWrite || own.isPrivate() || (leader.isListed && !own.known().isListed)) {
       if (!own.known().isReady() || own.known().isStandby() || isReplaced(own, leader)) {
         LOGGER.log(Level.DEBUG, "member %x writes this host's copy".formatted(leader.writerId));
         retireWriter();
@@ -285,8 +297,10 @@ final class WriterElection {
     List<MappedCopy> sources = directory.listSources();
     KnownCopy known = directory.createCopy(term);
     CopyMemory memory = Objects.requireNonNull(known.memory);
+    retireWriter();
     try {
       own = new OwnCopy(known, new CopyWriter(context, memory, layout, fetchScheduler, sources));
+      memory.reserve(directory.estimateCopyLength());
     } catch (SharedMemoryException exception) {
       markRetired(known);
       throw exception;

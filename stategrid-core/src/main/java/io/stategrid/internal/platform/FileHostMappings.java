@@ -5,6 +5,7 @@ import io.stategrid.internal.libc.Libc;
 import io.stategrid.internal.libc.Libc.SystemCall;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.RingDirectory.LockedRingFile;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -50,6 +51,13 @@ public final class FileHostMappings implements HostMappings {
   public Mapping createPrivateMapping(Capacities.Memory capacities) {
     removeUnlockedFiles();
     return new AnonymousMapping(capacities);
+  }
+
+  @Override
+  public long readAvailableLength() {
+    removeUnlockedFiles();
+    File file = directory.getPath().toFile();
+    return FileMapping.computeAvailableLength(file.getUsableSpace(), file.getTotalSpace());
   }
 
   @Override

@@ -195,17 +195,23 @@ public final class FileMapping implements Mapping {
     }
   }
 
-  private void requireFreeSpace(long length) {
+  /** Returns the part of {@code freeLength} that mappings may take. */
+  static long computeAvailableLength(long freeLength, long totalLength) {
     // A file system without a limit reports no blocks.
-    if (libc.invoke(SystemCall.FSTATFS, descriptor, status.address(), 0, 0, 0) == 0
-        && status.get(JAVA_LONG, F_BLOCKS) != 0) {
+    return totalLength == 0
+        ? Long.MAX_VALUE
+        : freeLength - Math.clamp(totalLength / 2, MIN_RESERVE_LENGTH, MAX_RESERVE_LENGTH);
+  }
+
+  private void requireFreeSpace(long length) {
+    if (libc.invoke(SystemCall.FSTATFS, descriptor, status.address(), 0, 0, 0) == 0) {
       long freeLength = status.get(JAVA_LONG, F_BAVAIL) * status.get(JAVA_LONG, F_BSIZE);
       long totalLength = status.get(JAVA_LONG, F_BLOCKS) * status.get(JAVA_LONG, F_BSIZE);
-      long reserveLength = Math.clamp(totalLength / 2, MIN_RESERVE_LENGTH, MAX_RESERVE_LENGTH);
-      if (freeLength - length < reserveLength) {
+      long availableLength = computeAvailableLength(freeLength, totalLength);
+      if (length > availableLength) {
         throw new SharedMemoryException(
             "cannot allocate length=%d bytes of shared memory: %d are free, and %d must remain for the rings of other members"
-                .formatted(length, freeLength, reserveLength));
+                .formatted(length, freeLength, freeLength - availableLength));
       }
     }
   }

@@ -23,6 +23,9 @@ public interface HostMappings {
   /** Creates an empty, writable mapping that no other process can open. */
   Mapping createPrivateMapping(Capacities.Memory capacities);
 
+  /** Returns the number of bytes by which the shared mappings can still grow; may be negative. */
+  long readAvailableLength();
+
   /** Returns the ids of the mappings that can be opened, in ascending order. */
   long[] listMappings();
 

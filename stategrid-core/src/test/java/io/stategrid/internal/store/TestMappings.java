@@ -61,6 +61,11 @@ final class TestMappings implements HostMappings, AutoCloseable {
   }
 
   @Override
+  public long readAvailableLength() {
+    return files.readAvailableLength();
+  }
+
+  @Override
   public long[] listMappings() {
     return files.listMappings();
   }

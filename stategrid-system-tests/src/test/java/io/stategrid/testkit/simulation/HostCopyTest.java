@@ -24,8 +24,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * Who writes a host's copy, and what its readers see while that changes. All times are simulated.
@@ -447,8 +445,42 @@ class HostCopyTest {
     }
 
     host.setSharedMemoryCapacity(Long.MAX_VALUE);
-    startClients(1, _ -> {});
-    assertEquals(List.of(host.getProcesses().getLast()), listWriters(host));
+    grid.cluster.runFor(Duration.ofSeconds(2));
+    assertEquals(List.of(getWriter()), listWriters(host));
+    assertEquals(1, host.getMappingCount());
+    grid.assertEveryCopyHolds(1);
+  }
+
+  @Test
+  void hostRegainsStandbyAfterSharedMemoryWasFull() {
+    startClients(1, config -> config.setStandbyCopy(true));
+    host.setSharedMemoryCapacity(1);
+    startClients(2, config -> config.setStandbyCopy(true));
+    grid.cluster.runFor(Duration.ofSeconds(10));
+    assertEquals(1, listWriters(host).size());
+    assertEquals(2, sumStatistic("shared_copy_failures"));
+
+    host.setSharedMemoryCapacity(Long.MAX_VALUE);
+
+    assertEquals(0, measureOutageMs(getReader(), 2000));
+    assertTrue(host.getProcesses().stream().anyMatch(p -> p.getNode().getHostCopy().isStandby()));
+  }
+
+  @Test
+  void hostThatOutgrowsTwoCopiesKeepsOneAndRepeatsNoImport() {
+    startClients(4, config -> config.setStandbyCopy(true));
+    host.setSharedMemoryCapacity(2 * getStatistic(getWriter(), "copy_bytes") + (2 << 20));
+    Row<Counter> row = COUNTERS.newRow();
+    for (long key = KEY + 1; sumStatistic("shared_copy_failures") == 0; key++) {
+      row.setKey(key).set(new Counter(0, "x".repeat(10_000)));
+      assertEquals(Outcome.APPLIED, grid.getPrimary().getClient().write(KEY, row).outcome());
+    }
+    grid.cluster.runFor(Duration.ofSeconds(10));
+    long attemptCount = sumStatistic("copy_imports") + sumStatistic("shared_copy_failures");
+    grid.cluster.runFor(Duration.ofSeconds(20));
+
+    assertEquals(List.of(getWriter()), listWriters(host));
+    assertEquals(attemptCount, sumStatistic("copy_imports") + sumStatistic("shared_copy_failures"));
     grid.assertEveryCopyHolds(1);
   }
 
@@ -516,9 +548,6 @@ class HostCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new member cannot map a deleted file, so it leads a second copy with a lower term",
-      withExceptions = AssertionFailedError.class)
   void hostReturnsToOneCopyAfterADeletionOfFiles() {
     startClients(3, _ -> {});
     getWriter().kill();
@@ -530,7 +559,45 @@ class HostCopyTest {
     assertEquals(1, listWriters(host).size());
   }
 
-  /** Adds members without replicas to the host, and lets their roles settle. */
+  @Test
+  void hostReplacesWriterAndStandbyWhoseFilesWereDeleted() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    getWriter().pause(300 * MILLISECOND_NS); // The standby takes a term above the first.
+    measureOutageMs(reader, 1000);
+    host.deleteMappingFiles();
+    SimulatedProcess added = host.addProcess();
+    grid.cluster.startAll();
+
+    assertTrue(measureOutageMs(reader, 3000) <= 1);
+    assertEquals(2, listWriters(host).size());
+    assertEquals(2, host.getMappingCount());
+    added.kill();
+    startClients(1, config -> config.setStandbyCopy(true));
+    assertEquals(2, listWriters(host).size());
+    grid.assertEveryCopyHolds(1);
+  }
+
+  @Test
+  void copyOfRemovedMemberIsNeitherReadNorImported() {
+    startClients(1, _ -> {});
+    SimulatedProcess removed = getWriter();
+    long removedId = removed.getNode().getMemberId();
+    removed.pause(Duration.ofMinutes(5).toNanos());
+    grid.cluster.runUntil(
+        () ->
+            grid.getPrimary().getClusterStatus().members().stream()
+                .noneMatch(member -> member.memberId() == removedId),
+        TIMEOUT);
+    SimulatedProcess added = host.addProcess();
+    added.start();
+    grid.cluster.runUntil(added::isReady, TIMEOUT);
+
+    assertEquals(ReadStatus.PRESENT, added.getClient().read(KEY, newRow()));
+    assertEquals(0, getStatistic(added, "copy_imports"));
+    assertEquals(0, getStatistic(added, "copy_switches"));
+  }
+
   /** Pauses whichever processes write a copy for {@code pauseMs}, once in each period. */
   private long countTakeoversUnderPauses(long pauseMs, long periodMs, int periodCount) {
     long startCount = sumStatistic("copy_takeovers");
@@ -541,6 +608,7 @@ class HostCopyTest {
     return sumStatistic("copy_takeovers") - startCount;
   }
 
+  /** Adds members without replicas to the host, and lets their roles settle. */
   private void startClients(int count, Consumer<GridConfig.Builder> clientConfigurer) {
     configurer = config -> clientConfigurer.accept(config.setOwnPartitions(false));
     for (int i = 0; i < count; i++) {

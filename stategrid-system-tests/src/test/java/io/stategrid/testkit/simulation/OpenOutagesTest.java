@@ -93,26 +93,6 @@ class OpenOutagesTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 264: a process that has met full shared memory never writes a shared copy again",
-      withExceptions = AssertionFailedError.class)
-  void hostRegainsStandbyAfterSharedMemoryWasFull() {
-    try (CounterCluster grid = createCluster(3)) {
-      configurer = config -> config.setOwnPartitions(false).setStandbyCopy(true);
-      SimulatedHost host = grid.cluster.addHost(0);
-      startProcess(grid, host);
-      host.setSharedMemoryCapacity(1);
-      startProcess(grid, host);
-      grid.cluster.runFor(Duration.ofSeconds(3));
-
-      host.setSharedMemoryCapacity(Long.MAX_VALUE);
-      grid.cluster.runFor(Duration.ofSeconds(40));
-
-      assertTrue(host.getProcesses().stream().anyMatch(p -> p.getNode().getHostCopy().isStandby()));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "Bug 290: the frames of a private copy pass through the host's relay",
       withExceptions = AssertionFailedError.class)
   void privateCopyStaysFreshWhileSiblingPauses() {

@@ -58,6 +58,12 @@ final class SimulatedMappings implements HostMappings {
   }
 
   @Override
+  public long readAvailableLength() {
+    removeAbandonedFiles();
+    return memory.getAvailableLength();
+  }
+
+  @Override
   public long[] listMappings() {
     return memory.listFiles();
   }

@@ -30,7 +30,7 @@ final class SimulatedSharedMemory {
     /** Accounts for growth to {@code newLength} bytes. */
     void reserveLength(long newLength) {
       if (newLength > length) {
-        if (newLength - length > capacity - usedLength) {
+        if (newLength - length > getAvailableLength()) {
           throw new SharedMemoryException(
               "length=" + newLength + " exceeds the free part of capacity=" + capacity);
         }
@@ -60,6 +60,10 @@ final class SimulatedSharedMemory {
 
   int getFileCount() {
     return fileCount;
+  }
+
+  long getAvailableLength() {
+    return capacity - usedLength;
   }
 
   void setCapacity(long capacity) {

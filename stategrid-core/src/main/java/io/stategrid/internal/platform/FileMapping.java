@@ -30,6 +30,12 @@ public final class FileMapping implements Mapping {
    */
   static final long MAX_DIRECT_RELEASE_LENGTH = 32L << 20;
 
+  /**
+   * MADV_COLLAPSE waits for a kernel worker on each core, which a spinning real-time thread starves
+   * for up to 950 ms. Without one it takes a few milliseconds.
+   */
+  static final long MAX_COLLAPSE_DURATION_NS = 200_000_000;
+
   // Offsets in struct stat and struct statfs, equal on x86-64 and AArch64.
   private static final int ST_SIZE = 48;
   private static final int ST_BLOCKS = 64;
@@ -54,6 +60,7 @@ public final class FileMapping implements Mapping {
   private final AddressRangePool rangePool;
   private final AddressRange range;
   private volatile long mappedLength;
+  private volatile boolean isCollapseBlocked;
   private boolean isClosed;
 
   /**
@@ -76,7 +83,7 @@ public final class FileMapping implements Mapping {
     this.closeAction = closeAction;
     maxLength = capacities.poolLength();
     extentLength = capacities.usesHugePages() ? HUGE_PAGE_LENGTH : UnsafeApi.pageSize();
-    // The huge page after the guard is for allocateHugePage.
+    // The huge page after the guard is the scratch page.
     range = rangePool.acquireRange(maxLength + GUARD_LENGTH + HUGE_PAGE_LENGTH);
   }
 
@@ -101,6 +108,9 @@ public final class FileMapping implements Mapping {
 
   @Override
   public void populateHugePage(long offset) {
+    if (extentLength == HUGE_PAGE_LENGTH && !isCollapseBlocked && mapScratchPage(offset)) {
+      collapseScratchPage();
+    }
     if (extendTo(offset + HUGE_PAGE_LENGTH) > offset) {
       range.adviseRange(offset, HUGE_PAGE_LENGTH, AddressRange.MADV_POPULATE_WRITE);
     }
@@ -135,7 +145,8 @@ public final class FileMapping implements Mapping {
       return offset;
     }
     if (isWritable) {
-      allocateExtents(offset, targetLength);
+      requireFreeSpace(targetLength - offset);
+      allocateRange(offset, targetLength - offset);
     }
     long end = isWritable ? targetLength : Math.min(targetLength, getAllocatedLength());
     int protection = isWritable ? AddressRange.PROT_READ_WRITE : AddressRange.PROT_READ;
@@ -156,14 +167,22 @@ public final class FileMapping implements Mapping {
     return Math.min(status.get(JAVA_LONG, ST_SIZE), blockBytes) & -extentLength;
   }
 
-  private void allocateExtents(long start, long end) {
-    requireFreeSpace(end - start);
-    if (extentLength == HUGE_PAGE_LENGTH) {
-      for (long offset = start; offset < end; offset += HUGE_PAGE_LENGTH) {
-        allocateHugePage(offset);
+  /** Maps the file's huge page at {@code offset} where no load can meet its holes. */
+  private boolean mapScratchPage(long offset) {
+    lock.lock();
+    try {
+      // getAllocatedLength requires that only the last extent has holes.
+      if (isClosed || offset >= maxLength || mapExtents(offset) < offset) {
+        return false;
       }
-    } else {
-      allocateRange(start, end - start);
+      if (mappedLength == offset) {
+        requireFreeSpace(HUGE_PAGE_LENGTH);
+        allocateRange(offset + HUGE_PAGE_LENGTH - 1, 1);
+      }
+      return range.mapFile(
+          getScratchOffset(), HUGE_PAGE_LENGTH, AddressRange.PROT_READ_WRITE, descriptor, offset);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -171,16 +190,19 @@ public final class FileMapping implements Mapping {
    * From Linux 6.1 on, MADV_COLLAPSE gives a tmpfs file a huge page whatever shmem_enabled is,
    * except "deny", and every process then maps it as one. Collapsing a single small page is 8 times
    * as fast as collapsing 512; see journal/decisions/host-copy-layout.md.
+   *
+   * <p>It holds no lock of this class, and a writer that cannot wait takes small pages. It does
+   * delay each mmap of the process, and an import, so it is not repeated once it has been blocked.
    */
-  private void allocateHugePage(long offset) {
-    allocateRange(offset + HUGE_PAGE_LENGTH - 1, 1);
-    long scratchOffset = maxLength + GUARD_LENGTH;
-    if (range.mapFile(
-        scratchOffset, HUGE_PAGE_LENGTH, AddressRange.PROT_READ_WRITE, descriptor, offset)) {
-      range.adviseRange(scratchOffset, HUGE_PAGE_LENGTH, AddressRange.MADV_COLLAPSE);
-      range.unmapFile(scratchOffset, HUGE_PAGE_LENGTH);
-    }
-    allocateRange(offset, HUGE_PAGE_LENGTH);
+  private void collapseScratchPage() {
+    long startNs = System.nanoTime();
+    range.adviseRange(getScratchOffset(), HUGE_PAGE_LENGTH, AddressRange.MADV_COLLAPSE);
+    isCollapseBlocked = System.nanoTime() - startNs > MAX_COLLAPSE_DURATION_NS;
+    range.unmapFile(getScratchOffset(), HUGE_PAGE_LENGTH);
+  }
+
+  private long getScratchOffset() {
+    return maxLength + GUARD_LENGTH;
   }
 
   private void allocateRange(long offset, long length) {

@@ -1,7 +1,10 @@
 package io.stategrid.internal.platform;
 
+import static io.stategrid.internal.platform.Mapping.HUGE_PAGE_LENGTH;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stategrid.internal.config.Capacities;
@@ -12,14 +15,14 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seccomp filter on one thread of the test stands in for the kernel's wait in MADV_COLLAPSE. */
 @Timeout(60)
@@ -53,35 +56,87 @@ final class BlockedCollapseTest {
                   JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
               Linker.Option.firstVariadicArg(1));
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 259: the collapse runs under the lock that the agent needs to grow its copy.",
-      withExceptions = TimeoutException.class)
-  void copyGrowsWhileAnotherThreadWaitsInCollapse(@TempDir Path directory) throws Exception {
+  private Mapping mapping;
+
+  @BeforeEach
+  void createMapping(@TempDir Path directory) {
     FileHostMappings mappings = new FileHostMappings(directory, "cluster", "host");
-    try (Mapping mapping = mappings.createMapping(1, Capacities.STANDARD.memory());
-        Arena arena = Arena.ofConfined()) {
-      CompletableFuture<Long> listener = new CompletableFuture<>();
-      Thread populator =
+    mapping = mappings.createMapping(1, Capacities.STANDARD.memory());
+  }
+
+  @AfterEach
+  void closeMapping() {
+    mapping.close();
+  }
+
+  @Test
+  void copyGrowsWhileAnotherThreadWaitsInCollapse() throws Exception {
+    try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(0))) {
+      populator.awaitCollapse();
+
+      try (FilteredThread writer = new FilteredThread(() -> mapping.extendTo(2 * HUGE_PAGE_LENGTH))) {
+        boolean hasGrown = writer.awaitEnd();
+        populator.releaseCollapse();
+        assertTrue(hasGrown);
+      }
+    }
+    assertEquals(2 * HUGE_PAGE_LENGTH, mapping.extendTo(0));
+  }
+
+  @Test
+  void collapseIsNotRepeatedOnceItHasBeenBlocked() throws Exception {
+    try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(0))) {
+      populator.awaitCollapse();
+      Thread.sleep(Duration.ofNanos(FileMapping.MAX_COLLAPSE_DURATION_NS).plusMillis(10));
+    }
+
+    try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(HUGE_PAGE_LENGTH))) {
+      assertTrue(populator.awaitEnd());
+    }
+    assertEquals(2 * HUGE_PAGE_LENGTH, mapping.extendTo(0));
+  }
+
+  /** Runs a task in which MADV_COLLAPSE blocks until it is released. */
+  private static final class FilteredThread implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private final Thread thread;
+    private long listener;
+
+    FilteredThread(Runnable task) {
+      CompletableFuture<Long> installation = new CompletableFuture<>();
+      thread =
           Thread.ofPlatform()
               .start(() -> {
-                listener.complete(installFilter());
-                mapping.populateHugePage(0);
+                installation.complete(installFilter());
+                task.run();
               });
-      CompletableFuture<Long> growth = CompletableFuture.completedFuture(0L);
-      try {
-        assumeTrue(listener.get() >= 0, "the kernel refuses the filter");
-        MemorySegment request = arena.allocateFrom(JAVA_LONG, POLLIN << 32 | listener.get());
-        assumeTrue(invokeSystemCall(SYS_POLL, request.address(), 1, 30_000) == 1, "no collapse");
-        growth =
-            CompletableFuture.supplyAsync(
-                () -> mapping.extendTo(2 * Mapping.HUGE_PAGE_LENGTH), Thread.ofPlatform()::start);
-        growth.get(2, TimeUnit.SECONDS);
-      } finally {
-        new Libc().closeDescriptor(listener.get().intValue());
-        populator.join();
-        growth.join();
+      listener = installation.join();
+    }
+
+    void awaitCollapse() {
+      assumeTrue(listener >= 0, "the kernel refuses the filter");
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment request = arena.allocateFrom(JAVA_LONG, POLLIN << 32 | listener);
+        assertEquals(1, invokeSystemCall(SYS_POLL, request.address(), 1, TIMEOUT.toMillis()));
       }
+    }
+
+    boolean awaitEnd() throws InterruptedException {
+      return thread.join(TIMEOUT);
+    }
+
+    void releaseCollapse() {
+      if (listener >= 0) {
+        new Libc().closeDescriptor((int) listener);
+        listener = -1;
+      }
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+      releaseCollapse();
+      thread.join();
     }
   }
 

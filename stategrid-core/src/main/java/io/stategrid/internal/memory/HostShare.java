@@ -2,26 +2,36 @@ package io.stategrid.internal.memory;
 
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.cluster.Member;
+import io.stategrid.internal.platform.MachineMemory;
+import io.stategrid.internal.platform.MachineMemory.Cgroup;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
+import io.stategrid.internal.protocol.MessageWriter;
 import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Divides a host's budget for rows among its members. Each keeps what it uses, and gets an equal
- * part of the rest, so a process that joins takes nothing that another one needs.
+ * Divides the budget for rows of a host, or of one of its cgroups, among the members in it. Each
+ * keeps what it uses, and gets an equal part of the rest, so a process that joins takes nothing that
+ * another one needs.
  *
  * <pre>
- * ROW_USAGE: rowBytes i64, processId i64, overheadBytes i64
+ * ROW_USAGE: rowBytes i64, processId i64, overheadBytes i64, and to the end cgroupId i64
  * </pre>
  */
 final class HostShare {
+  /** The id of the cgroup that contains every member of the host. No inode has it. */
+  static final long WHOLE_HOST = 0;
+
   private static final long REPEAT_INTERVAL_NS = 1_000_000_000;
 
   /** Another member of this host. */
   private static final class Neighbor {
     final long memberId;
+    final LongArrayList cgroupIds = new LongArrayList();
     boolean isOlder;
     long rowBytes;
     long processId;
@@ -30,17 +40,21 @@ final class HostShare {
     Neighbor(long memberId) {
       this.memberId = memberId;
     }
+
+    boolean isIn(long cgroupId) {
+      return cgroupId == WHOLE_HOST || cgroupIds.containsLong(cgroupId);
+    }
   }
 
   private final MemberContext context;
-  private final long processId;
+  private final MachineMemory machine;
   private final LongHashSet countedProcessIds = new LongHashSet();
   private Neighbor[] neighbors = {};
   private long sentBytes;
   private long sendTimeNs;
 
-  HostShare(MemberContext context, long processId) {
-    this.processId = processId;
+  HostShare(MemberContext context, MachineMemory machine) {
+    this.machine = machine;
     this.context = context;
   }
 
@@ -69,17 +83,21 @@ final class HostShare {
         neighbor.rowBytes = rowBytes;
         neighbor.processId = senderProcessId;
         neighbor.overheadBytes = overheadBytes;
+        neighbor.cgroupIds.clear();
+        while (reader.getRemainingLength() > 0) {
+          neighbor.cgroupIds.addLong(reader.getLong());
+        }
       }
     }
   }
 
-  /** Returns what the other processes of this host's members use besides rows. */
-  long sumNeighborOverheadBytes() {
+  /** Returns what the other processes of the members in {@code cgroupId} use besides rows. */
+  long sumNeighborOverheadBytes(long cgroupId) {
     countedProcessIds.clear();
-    countedProcessIds.add(processId);
+    countedProcessIds.add(machine.getProcessId());
     long sumBytes = 0;
     for (Neighbor neighbor : neighbors) {
-      sumBytes += countedProcessIds.add(neighbor.processId) ? neighbor.overheadBytes : 0;
+      sumBytes += neighbor.isIn(cgroupId) && countedProcessIds.add(neighbor.processId) ? neighbor.overheadBytes : 0;
     }
     return sumBytes;
   }
@@ -91,13 +109,17 @@ final class HostShare {
       sendTimeNs = context.getNowNs();
       sentBytes = rowBytes;
       for (Neighbor neighbor : neighbors) {
-        context
+        MessageWriter writer = context
             .getWriter()
             .begin(MessageType.ROW_USAGE)
             .putLong(rowBytes)
-            .putLong(processId)
-            .putLong(overheadBytes)
-            .send(neighbor.memberId);
+            .putLong(machine.getProcessId())
+            .putLong(overheadBytes);
+        List<Cgroup> cgroups = machine.getCgroups();
+        for (int index = 0; index < cgroups.size(); index++) {
+          writer.putLong(cgroups.get(index).id());
+        }
+        writer.send(neighbor.memberId);
       }
     }
   }
@@ -106,21 +128,25 @@ final class HostShare {
    * Returns the limit for this member's {@code rowBytes}, of which it holds {@code heldBytes}, and
    * reads the rest from a sibling's copy. Beyond {@code budgetBytes}, all limits shrink alike.
    */
-  long computeShare(long budgetBytes, long heldBytes, long rowBytes) {
+  long computeShare(long cgroupId, long budgetBytes, long heldBytes, long rowBytes) {
     long totalBytes = heldBytes;
+    int memberCount = 1;
     for (Neighbor neighbor : neighbors) {
-      totalBytes += neighbor.rowBytes;
+      if (neighbor.isIn(cgroupId)) {
+        totalBytes += neighbor.rowBytes;
+        memberCount++;
+      }
     }
-    return totalBytes <= budgetBytes || neighbors.length == 0
-        ? rowBytes + (budgetBytes - totalBytes) / (neighbors.length + 1)
+    return totalBytes <= budgetBytes || memberCount == 1
+        ? rowBytes + (budgetBytes - totalBytes) / memberCount
         : Math.max(1, (long) ((double) budgetBytes * rowBytes / totalBytes));
   }
 
-  /** Returns the rows of the members of this host that were admitted before this one. */
-  long sumOlderRowBytes() {
+  /** Returns the rows of the members in {@code cgroupId} that were admitted before this one. */
+  long sumOlderRowBytes(long cgroupId) {
     long sumBytes = 0;
     for (Neighbor neighbor : neighbors) {
-      sumBytes += neighbor.isOlder ? neighbor.rowBytes : 0;
+      sumBytes += neighbor.isOlder && neighbor.isIn(cgroupId) ? neighbor.rowBytes : 0;
     }
     return sumBytes;
   }

@@ -8,6 +8,7 @@ import io.stategrid.MemberProblem.Kind;
 import io.stategrid.internal.cluster.ClusterState;
 import io.stategrid.internal.logging.MemberLogger;
 import io.stategrid.internal.platform.MachineMemory;
+import io.stategrid.internal.platform.MachineMemory.Cgroup;
 import io.stategrid.internal.protocol.MemberContext;
 import io.stategrid.internal.protocol.MessageReader;
 import io.stategrid.internal.protocol.MessageType;
@@ -16,6 +17,7 @@ import io.stategrid.internal.store.CopyMemory;
 import io.stategrid.internal.store.MemoryPool;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +79,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     this.pool = pool;
     this.copy = copy;
     this.machine = machine;
-    hostShare = new HostShare(context, machine.getProcessId());
+    hostShare = new HostShare(context, machine);
     configuredLimitBytes = context.getConfig().getMaxRowMemory();
   }
 
@@ -178,7 +180,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     long sharedBytes = copy.hasPrivateCopy() ? 0 : getWrittenFootprintBytes();
     overheadBytes = Math.max(0, machine.readResidentBytes(sharedBytes) - gapBytes - rowBytes);
     reservedBytes = machine.getReservedBytes();
-    hostOverheadBytes = overheadBytes + hostShare.sumNeighborOverheadBytes();
+    hostOverheadBytes = overheadBytes + hostShare.sumNeighborOverheadBytes(HostShare.WHOLE_HOST);
   }
 
   private long getHostBudgetBytes() {
@@ -189,33 +191,54 @@ public final class RowMemoryMonitor implements ProblemSource {
    * An owner cannot give up rows when its heap grows later, so its maximum heap counts in advance.
    * A maximum that exceeds the container must still leave room for some rows.
    */
-  private long getContainerBudgetBytes() {
-    long containerBytes = machine.getContainerBytes();
-    long minOverheadBytes = isOwner ? Math.min(reservedBytes, containerBytes / 16 * 15) : 0;
-    return Math.max(0, containerBytes - Math.max(overheadBytes, minOverheadBytes)) / 2;
+  private long computeContainerBudgetBytes(long containerBytes, long neighborOverheadBytes) {
+    long minOverheadBytes =
+        isOwner ? Math.min(reservedBytes + neighborOverheadBytes, containerBytes / 16 * 15) : 0;
+    return Math.max(0, containerBytes - Math.max(overheadBytes + neighborOverheadBytes, minOverheadBytes)) / 2;
+  }
+
+  private long computeCgroupBudgetBytes(Cgroup cgroup) {
+    return computeContainerBudgetBytes(
+        cgroup.limitBytes(), hostShare.sumNeighborOverheadBytes(cgroup.id()));
   }
 
   private long getLimitBytes() {
-    return configuredLimitBytes != null
-        ? getProcessLimitBytes()
-        : Math.min(
-            getProcessLimitBytes(),
-            hostShare.computeShare(getHostBudgetBytes(), getHeldRowBytes(), getRowBytes()));
+    if (configuredLimitBytes != null) {
+      return getProcessLimitBytes();
+    }
+    long limitBytes =
+        Math.min(getProcessLimitBytes(), computeShare(HostShare.WHOLE_HOST, getHostBudgetBytes()));
+    List<Cgroup> cgroups = machine.getCgroups();
+    for (int index = 0; index < cgroups.size(); index++) {
+      Cgroup cgroup = cgroups.get(index);
+      limitBytes = Math.min(limitBytes, computeShare(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
+    }
+    return limitBytes;
+  }
+
+  private long computeShare(long cgroupId, long budgetBytes) {
+    return hostShare.computeShare(cgroupId, budgetBytes, getHeldRowBytes(), getRowBytes());
   }
 
   /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
   private long getProcessLimitBytes() {
     return Math.min(
-        configuredLimitBytes != null ? configuredLimitBytes : getContainerBudgetBytes(),
+        configuredLimitBytes != null ? configuredLimitBytes : computeContainerBudgetBytes(machine.getContainerBytes(), 0),
         pool.getCapacities().poolLength() / 4 * 3);
   }
 
-  /** If a host's members together hold too much, the newest one stops. */
+  /** If the members of a host or a cgroup together hold too much, the newest one stops. */
   private boolean isDueToNewerMember() {
     long ownLimitBytes = getProcessLimitBytes();
     return configuredLimitBytes == null
         && getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
-        && getHeldRowBytes() + hostShare.sumOlderRowBytes() <= getHostBudgetBytes() / 2 * 3;
+        && fitsBesideOlderMembers(HostShare.WHOLE_HOST, getHostBudgetBytes())
+        && machine.getCgroups().stream()
+            .allMatch(cgroup -> fitsBesideOlderMembers(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
+  }
+
+  private boolean fitsBesideOlderMembers(long cgroupId, long budgetBytes) {
+    return getHeldRowBytes() + hostShare.sumOlderRowBytes(cgroupId) <= budgetBytes / 2 * 3;
   }
 
   private Usage classifyUsage(long limitBytes) {

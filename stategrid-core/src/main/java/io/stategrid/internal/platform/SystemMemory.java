@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,11 +34,14 @@ public final class SystemMemory implements MachineMemory {
   private final MemorySegment statistics = NativeMemory.ALLOCATOR.allocate(256);
   private final UnsafeBuffer text = new UnsafeBuffer(statistics.asByteBuffer());
   private final long hostBytes = readHostBytes();
+  private final List<Cgroup> cgroups = CgroupLimits.readLimitedCgroups(Path.of("/proc/self"), hostBytes);
   private final long containerBytes =
-      Math.min(
-          ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-              .getTotalMemorySize(),
-          CgroupLimits.readMemoryLimitBytes(Path.of("/proc/self")));
+      cgroups.stream()
+          .mapToLong(Cgroup::limitBytes)
+          .reduce(
+              ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                  .getTotalMemorySize(),
+              Math::min);
   private long residentBytes;
 
   @Override
@@ -48,6 +52,11 @@ public final class SystemMemory implements MachineMemory {
   @Override
   public long getContainerBytes() {
     return containerBytes;
+  }
+
+  @Override
+  public List<Cgroup> getCgroups() {
+    return cgroups;
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.stategrid.Table;
 import io.stategrid.UpdateResult;
 import io.stategrid.Value;
 import io.stategrid.internal.config.Capacities;
+import io.stategrid.internal.platform.MachineMemory.Cgroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limit of the row memory, and memory that follows the live rows and results. */
 @SuppressWarnings("LongDoubleConversion") // The values compared with a delta are below 2^53.
@@ -242,7 +244,6 @@ class RowMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 260: each member takes the cgroup's limit for its own.")
   void membersOfOneCgroupShareHalfOfItsLimit() {
     try (CounterCluster grid = new CounterCluster(3)) {
       grid.addVoterProcesses();
@@ -255,6 +256,25 @@ class RowMemoryTest {
               .mapToLong(member -> getStatistic(member, "row_memory_limit_bytes"))
               .sum();
       assertTrue(limitBytes <= 101 * MIB, "limitBytes=" + limitBytes);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 80", "320, 60"})
+  void membersInSeparateCgroupsShareOnlyLimitOfTheirParent(long parentMib, long expectedMib) {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      grid.addVoterProcesses();
+      List<SimulatedProcess> processes = grid.getPrimary().getHost().getProcesses();
+      for (SimulatedProcess process : processes) {
+        Cgroup leaf = new Cgroup(2 + processes.indexOf(process), 200 * MIB);
+        process.getMemory().setCgroups(List.of(leaf, new Cgroup(1, parentMib * MIB)));
+        process.getMemory().setResidentBytes(40 * MIB);
+      }
+      grid.cluster.runFor(Duration.ofMillis(1500));
+
+      for (SimulatedProcess process : processes) {
+        assertEquals(expectedMib * MIB, getStatistic(process, "row_memory_limit_bytes"), MIB);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.stategrid.testkit.simulation;
 
 import io.stategrid.internal.platform.MachineMemory;
+import java.util.List;
 
 /** The memory of a process's container: ample, or else just enough for the rows that it has. */
 public final class SimulatedMemory implements MachineMemory {
@@ -9,6 +10,7 @@ public final class SimulatedMemory implements MachineMemory {
   private final SimulatedProcess process;
   private long hostBytes = AMPLE_BYTES;
   private long containerBytes = AMPLE_BYTES;
+  private List<Cgroup> cgroups = List.of();
   private long residentBytes;
   private long reservedBytes;
   private boolean isExhausted;
@@ -26,8 +28,14 @@ public final class SimulatedMemory implements MachineMemory {
     this.hostBytes = hostBytes;
   }
 
+  /** Puts the process in one container with the others of its host for which this is called. */
   public void setContainerBytes(long containerBytes) {
-    this.containerBytes = containerBytes;
+    setCgroups(List.of(new Cgroup(1, containerBytes)));
+  }
+
+  public void setCgroups(List<Cgroup> cgroups) {
+    this.cgroups = List.copyOf(cgroups);
+    containerBytes = cgroups.stream().mapToLong(Cgroup::limitBytes).min().orElse(AMPLE_BYTES);
   }
 
   public void setResidentBytes(long residentBytes) {
@@ -48,6 +56,11 @@ public final class SimulatedMemory implements MachineMemory {
     return isExhausted && process.isRunning()
         ? 2 * process.getNode().getRowBytes()
         : containerBytes;
+  }
+
+  @Override
+  public List<Cgroup> getCgroups() {
+    return cgroups;
   }
 
   @Override

@@ -92,20 +92,30 @@ class OpenOutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 290: the frames of a private copy pass through the host's relay",
-      withExceptions = AssertionFailedError.class)
   void privateCopyStaysFreshWhileSiblingPauses() {
+    assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy.SHARED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 290: only one of a host's members with a private copy is its relay",
+      withExceptions = AssertionFailedError.class)
+  void privateCopyStaysFreshWhileSiblingWithPrivateCopyPauses() {
+    assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy.PRIVATE);
+  }
+
+  private void assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy siblingCopy) {
     try (CounterCluster grid = createCluster(3)) {
-      configurer = config -> config.setOwnPartitions(false);
-      SimulatedProcess relay = startProcess(grid, grid.cluster.addHost(0));
+      configurer = config -> config.setOwnPartitions(false).setLocalCopy(siblingCopy);
+      SimulatedProcess sibling = startProcess(grid, grid.cluster.addHost(0));
       configurer = configurer.andThen(config -> config.setLocalCopy(LocalCopy.PRIVATE));
-      SimulatedProcess reader = startProcess(grid, relay.getHost());
+      SimulatedProcess reader = startProcess(grid, sibling.getHost());
 
-      relay.pause(300_000_000);
-      grid.cluster.runFor(Duration.ofMillis(10));
-
-      assertEquals(ReadStatus.ABSENT, reader.getClient().tryRead(KEY, newRow()));
+      sibling.pause(300_000_000);
+      for (int elapsedMs = 0; elapsedMs < 300; elapsedMs++) {
+        grid.cluster.runFor(Duration.ofMillis(1));
+        assertEquals(ReadStatus.ABSENT, reader.getClient().tryRead(KEY, newRow()));
+      }
     }
   }
 

@@ -8,3 +8,4 @@
 - **Rejected:** Skipping epochs when the loss is accepted: the restored cluster can open epochs before it is revealed. Waiting until the writer has seen the new member: a starved writer would then cause a second copy at each join.
 - **What remains:** By reading, a writer that pauses between a new epoch's first frame and the state that announces it has an earlier state than its rows.
 - **Test:** `RestoreDetectionTest.restoredOwnerServesNoRowOfSiblingFromDiscardedHistory`; on the old code the owner does not join. The script passes with the sibling paused and running.
+  `HostCopyTest.copyOfRemovedMemberIsNeitherReadNorImported` fails without the older condition, that the writer is a member.

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CopyWriter {
   /** The writer runs at least once in a tick. After this many without that, it is late. */
-  private static final int HEARTBEAT_TICK_COUNT = 3;
+  static final int HEARTBEAT_TICK_COUNT = 3;
 
   /** An interval above both is a pause or an idle time, and predicts nothing. */
   private static final long MAX_PROMOTION_LEAD_NS = 1_000_000;

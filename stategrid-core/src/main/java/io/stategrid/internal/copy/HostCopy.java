@@ -40,6 +40,9 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   /** A longer gap between two checks may be a pause of the whole host, so no more of it counts. */
   private static final long MAX_COUNTED_GAP_NS = Candidacy.MIN_PAUSE_NS / 2;
 
+  /** A stale copy is the fault of its writer if that is overdue by more than this. */
+  private static final long MAX_WRITER_DELAY_NS = 1_000_000;
+
   private final MemberContext context;
   private final ReorderMeter reorderMeter;
   private final boolean prefersShared;
@@ -52,10 +55,12 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
   private final SuccessorSelector selector;
   private final FetchScheduler fetchScheduler;
   private final WriterElection election;
+  private final WriterLagMonitor lagMonitor = new WriterLagMonitor();
   private @Nullable ClusterState state;
   private @Nullable KnownCopy current;
   private @Nullable CopyWriter writer;
   private long epochChangeCount;
+  private int sampledPartitionId;
   private boolean isStallReported;
   private long stallStartNs = Long.MAX_VALUE;
   private long lastCheckNs;
@@ -328,12 +333,28 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     if (current != null && current.isPausing() && !current.hasEnded()) {
       candidacy.recordWriterPause();
     }
-    election.updateRole(knownState, isStallReported || reader.hasSeenStall());
+    election.updateRole(knownState, isStallReported || reader.hasSeenStall(), sampleLag(gapNs));
     isStallReported = false;
     applyRole();
     if (reader.hasSeenStall() && current != null) {
       handleStall(current);
     }
+  }
+
+  /** Returns whether the leader lags, and this standby suits better. An owner would hand back. */
+  private boolean sampleLag(long gapNs) {
+    if (!isStandby() || current == null || gapNs < CHECK_INTERVAL_NS) {
+      return false;
+    }
+    long nowNs = context.getNowNs();
+    // The heartbeat's deadline allows more ticks than the one within which a writer is due.
+    long graceNs = (CopyWriter.HEARTBEAT_TICK_COUNT - 1) * context.getTickIntervalNs();
+    sampledPartitionId = (sampledPartitionId + 1) % partitionCount;
+    boolean isLagging =
+        current.isLate(nowNs + graceNs - MAX_WRITER_DELAY_NS)
+            && !reader.isFresh(sampledPartitionId, nowNs);
+    return lagMonitor.addSample(isLagging, gapNs > CHECK_INTERVAL_NS * 3 / 2)
+        && Candidacy.isFirstChoice(candidacy.computePriority());
   }
 
   private void handleStall(KnownCopy stalled) {

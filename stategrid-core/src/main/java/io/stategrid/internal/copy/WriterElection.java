@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * successor, which creates a copy with the next term when the writer dies, stays silent or asks for
  * it; the other processes do so after a delay each. A writer that is outranked retires once the
  * leader serves as much as it does, unless it is the leader's successor and keeps a standby. A
- * standby takes the next term as soon as a late leader has refused a read and fallen behind it.
+ * standby takes the next term as soon as a late leader has refused a read and fallen behind it, or
+ * once the leader has lagged for seconds.
  *
  * <p>Safety needs none of this. Each copy proves its own freshness, so two writers only cost
  * memory.
@@ -96,9 +97,10 @@ final class WriterElection {
 
   /**
    * Acts on the headers that the directory has just loaded. {@code isStalled} says that a read on
-   * this host has been refused by a copy whose writer was late.
+   * this host has been refused by a copy whose writer was late, and {@code isLagging} that
+   * this has been frequent for seconds.
    */
-  void updateRole(ClusterState state, boolean isStalled) {
+  void updateRole(ClusterState state, boolean isStalled, boolean isLagging) {
     if (shortage.pollEnd(context.getNowNs())) {
       LOGGER.log(Level.INFO, "shared_memory_directory has room for a copy again");
     }
@@ -109,7 +111,7 @@ final class WriterElection {
     if (leader == null) {
       fillVacancy(state);
     } else if (own == null || own.known() != leader) {
-      followLeader(leader, state, isStalled);
+      followLeader(leader, state, isStalled, isLagging);
     } else if (!own.isPrivate()) {
       leadHost(own, state);
     }
@@ -199,7 +201,7 @@ final class WriterElection {
     return Math.min(position, MAX_TAKEOVER_STEP_COUNT);
   }
 
-  private void followLeader(KnownCopy leader, ClusterState state, boolean isStalled) {
+  private void followLeader(KnownCopy leader, ClusterState state, boolean isStalled, boolean isLagging) {
     candidacy.reportTo(leader.writerId);
     boolean isSuccessor = leader.successorId == context.getMemberId() && candidacy.isEligible();
     boolean shouldLead = (isCutOff(leader, state) || leader.isHandingOver) && isSuccessor;
@@ -222,7 +224,9 @@ final class WriterElection {
         LOGGER.log(Level.DEBUG, "member %x writes this host's copy".formatted(leader.writerId));
         retireWriter();
       }
-    } else if (shouldLead || (isStalled && canRelieve(own.known(), leader))) {
+    } else if (shouldLead
+        || (isStalled && canRelieve(own.known(), leader))
+        || (isLagging && own.known().canReplace(leader, context.getNowNs()))) {
       promoteCopy(own);
       leadHost(own, state);
     } else if (!own.known().isStandby() && isReplaced(own, leader)) {

@@ -194,6 +194,60 @@ class HostCopyTest {
   }
 
   @Test
+  void standbyReplacesWriterThatLagsWithoutPausing() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess writer = getWriter();
+    long importCount = sumStatistic("copy_imports");
+    writer.setCycleDelayNs(8 * MILLISECOND_NS);
+    assertTrue(measureOutageMs(getReader(), 1000) > 0);
+
+    grid.cluster.runFor(Duration.ofSeconds(10));
+
+    assertNotEquals(writer, getWriter());
+    assertEquals(0, measureOutageMs(getReader(), 1000));
+    assertEquals(importCount, sumStatistic("copy_imports"));
+  }
+
+  @Test
+  void takeoversBecomeRareIfWhicheverProcessLeadsLags() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    long takeoverCount = sumStatistic("copy_takeovers");
+    for (int step = 0; step < 450; step++) {
+      SimulatedProcess writer = getWriter();
+      host.getProcesses()
+          .forEach(each -> each.setCycleDelayNs(each.equals(writer) ? 8 * MILLISECOND_NS : 0));
+      grid.cluster.runFor(Duration.ofMillis(100));
+    }
+
+    // Each of the two writers after 5 s as the standby, and the first again after 20 s.
+    assertEquals(3, sumStatistic("copy_takeovers") - takeoverCount);
+  }
+
+  @Test
+  void standbyThatLagsTooReplacesNoWriter() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    host.getProcesses().forEach(process -> process.setCycleDelayNs(8 * MILLISECOND_NS));
+    long takeoverCount = sumStatistic("copy_takeovers");
+
+    grid.cluster.runFor(Duration.ofSeconds(20));
+
+    assertEquals(takeoverCount, sumStatistic("copy_takeovers"));
+  }
+
+  @Test
+  void standbyRelievesPausedWriterAlsoAfterAShortageOfCpuTime() {
+    startClients(3, config -> config.setStandbyCopy(true));
+    SimulatedProcess reader = getReader();
+    for (int period = 0; period < 25; period++) {
+      listWriters(host).forEach(writer -> writer.pause(380 * MILLISECOND_NS));
+      measureOutageMs(reader, 400);
+    }
+    getWriter().pause(10_000 * MILLISECOND_NS);
+
+    assertTrue(measureOutageMs(reader, 2000) < 300);
+  }
+
+  @Test
   void successorThatPausesLikeItsPredecessorKeepsTheCopy() {
     startClients(3, _ -> {});
 

@@ -72,6 +72,13 @@ public interface ProcessorContext {
     return false;
   }
 
+  /**
+   * Lets this call add rows although a member's row memory is full, like every call of a processor
+   * {@linkplain Processor#withoutMemoryLimit without that limit}. Use it to complete work that was
+   * accepted before {@link #isRowMemoryLow}, which bounds what it adds.
+   */
+  default void ignoreMemoryLimit() {}
+
   /** Returns a {@linkplain Grid#getClusterValue cluster value} as the primary last learned it. */
   default long getClusterValue(String name) {
     return 0;

@@ -40,6 +40,16 @@ final class OrderRows {
     return order;
   }
 
+  /**
+   * Lets an update of a granted order apply at a full row memory. No order is granted then, so these
+   * updates end, unlike those of other systems' orders.
+   */
+  static void exemptIfGranted(ProcessorContext context, Row<OrderState> order) {
+    if (order.getBoolean(RESERVED)) {
+      context.ignoreMemoryLimit();
+    }
+  }
+
   static boolean isOpen(Row<OrderState> order) {
     return order.getTable().getId() == OrderState.OPEN_TABLE.getId();
   }

@@ -28,6 +28,9 @@ final class ReportProcessor {
       result.set(createOutcome(context, source, orderId, numberStatus));
       return;
     }
+    if (context.isRowMemoryLow() && !orderId.isEmpty()) {
+      OrderRows.exemptIfGranted(context, OrderRows.getState(context, orderId));
+    }
     Row<BookLimit> limit = BookRows.getLimitRow(context);
     long sequence = BookRows.getSequence(BookRows.getExposureRow(context), limit) + 1;
     boolean wasHalted = limit.getBoolean(BookLimit.HALTED);

@@ -114,7 +114,7 @@ public final class RiskModel {
           1,
           SuspensionArguments.class,
           RiskResult.class,
-          BookSuspension::setSuspended);
+          BookSuspension::setSuspended).withoutMemoryLimit();
 
   /** Sets the age at which the marks of a book become invalid. */
   public static final Processor<MarkAgeArguments, RiskResult> SET_MAX_MARK_AGE =

@@ -269,6 +269,7 @@ final class TradeProcessors {
     }
     CharSequence orderId = StringKeys.copyKey(arguments, TradeArguments.ORDER_ID);
     Row<OrderState> order = OrderRows.getState(context, orderId);
+    OrderRows.exemptIfGranted(context, order);
     if (order.getInt(OrderState.SIDE) == 0) {
       OrderRows.initializeState(
           context, order, instrument, quantity >= 0, arguments.getLong(TradeArguments.PRICE));

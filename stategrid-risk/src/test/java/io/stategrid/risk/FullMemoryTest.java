@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
+import io.stategrid.Processor;
 import io.stategrid.Table;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.nio.file.Path;
@@ -67,6 +68,41 @@ class FullMemoryTest {
       grid.delete(FILLERS, key, 0);
     }
     FirmFixture.waitUntil(() -> checker.reserveOrder(BOOK, createOrder("later")).isAccepted());
+  }
+
+  @Test
+  void booksTradesOfGrantedOrdersOnlyAndSuspendsBookAtLimit() {
+    Reconciler reconciler = new Reconciler(grid, MODEL, "venue");
+    reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), new Statement(System.currentTimeMillis(), List.of(), List.of()));
+    for (String orderId : List.of("own", "venue/own")) {
+      assertEquals(
+          RiskStatus.APPLIED,
+          checker.reserveOrder(BOOK, new OrderArguments(INSTRUMENT, 10, 1, orderId)).status());
+    }
+    while (addFiller() == Outcome.APPLIED) {}
+
+    assertEquals(Outcome.APPLIED, bookTrade(MODEL.getTradeProcessor(), "first", "own"));
+    assertEquals(Outcome.APPLIED, bookTrade(MODEL.getTradeProcessor(), "second", "own"));
+    assertEquals(Outcome.APPLIED, bookTrade(MODEL.getBustProcessor(), "first", "own"));
+    assertEquals(Outcome.REJECTED, bookTrade(MODEL.getTradeProcessor(), "third", "foreign"));
+    reconciler.applyReport(
+        BOOK,
+        OrderReport.builderForEncodedNumbers(ReportType.TRADE, INSTRUMENT, true)
+            .setOrder("venue/own")
+            .setTimeMs(System.currentTimeMillis())
+            .setTotals(4, 6)
+            .setExecution("20270110", "reported", 4, 1)
+            .build());
+    assertEquals(5, grid.get(Position.TABLE, BOOK, INSTRUMENT).getValueOrThrow().quantity());
+    assertEquals(
+        Outcome.APPLIED,
+        grid.update(RiskModel.SET_SUSPENDED, BOOK, new SuspensionArguments("other", true)).outcome());
+  }
+
+  private Outcome bookTrade(
+      Processor<TradeArguments, RiskResult> processor, String executionId, String orderId) {
+    return grid.update(processor, BOOK, new TradeArguments(INSTRUMENT, 1, 1, executionId, orderId))
+        .outcome();
   }
 
   @Test

@@ -97,6 +97,11 @@ final class ContextHandle implements ProcessorContext {
   }
 
   @Override
+  public void ignoreMemoryLimit() {
+    getInvocation().ignoreMemoryLimit();
+  }
+
+  @Override
   public void reject() {
     getInvocation().reject();
   }

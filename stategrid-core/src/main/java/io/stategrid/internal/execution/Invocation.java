@@ -109,6 +109,7 @@ final class Invocation implements ProcessorContext {
   private Catalog catalog = Catalog.EMPTY;
   private boolean reusesHandles;
   private boolean isRejected;
+  private boolean ignoresMemoryLimit;
   private boolean hasWideCall;
   private volatile boolean isAborted;
 
@@ -126,6 +127,7 @@ final class Invocation implements ProcessorContext {
     partitionTimeMs = NOT_READ;
     wallTimeMs = NOT_READ;
     isRejected = false;
+    ignoresMemoryLimit = false;
   }
 
   /** Returns the rows to their pools, and makes the context unusable until the next call. */
@@ -187,6 +189,10 @@ final class Invocation implements ProcessorContext {
 
   RowData getAccessedRow(int index) {
     return getAccessedSlot(index).data;
+  }
+
+  boolean ignoresMemoryLimit() {
+    return ignoresMemoryLimit;
   }
 
   boolean isRejected() {
@@ -372,6 +378,11 @@ final class Invocation implements ProcessorContext {
       wallTimeMs = time.readWallTimeMs();
     }
     return wallTimeMs;
+  }
+
+  @Override
+  public void ignoreMemoryLimit() {
+    ignoresMemoryLimit = true;
   }
 
   @Override

@@ -296,9 +296,10 @@ public final class ProcessorRunner {
     invocation.setRowMemoryLow(isLow);
   }
 
+  /** Returns whether the call of {@code processorId} that has just run may exceed the limit. */
   public boolean ignoresMemoryLimit(int processorId) {
     Registration<?, ?> registration = registrationsById.get(processorId);
-    return registration != null && registration.processor.ignoresMemoryLimit();
+    return registration != null && (registration.processor.ignoresMemoryLimit() || invocation.ignoresMemoryLimit());
   }
 
   public CallWatchdog getWatchdog() {

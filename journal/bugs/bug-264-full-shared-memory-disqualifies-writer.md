@@ -6,6 +6,7 @@
 - **Cause:** No transition led back from the withdrawal.
 - **Fix:** `SharedMemoryShortage` replaces the flag. It reads the free space once a second, and ends when 1.25 copies fit. The process is then a candidate again, and a private copy counts as a vacancy.
   A new copy first checks that its import fits, and prepares pages for the source's allocated bytes instead of its whole length, so deleting rows makes room too.
+- **Result:** In the same two runs, the host had a writer and a standby 0.3 and 1.3 s after the deletion.
 - **Rejected:** Repeating the attempt on a timer. Each attempt fills the file system up to its reserve, so the leader's next growth can fail. In simulation it also repeated imports without end.
   A timer remains for failures that the free space does not explain, and doubles up to 64 s.
 - **Cost:** The process that replaces its private copy forwards its reads during the import, since a member runs one writer. Its siblings keep theirs until the shared one is ready.

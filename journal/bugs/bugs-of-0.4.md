@@ -67,8 +67,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 256 | [A process could not join a third time under `ulimit -v`](bug-256-rejoin-address-space.md) |
 | 257 | [A restore that outlasted `join_timeout` ended its owners](bug-257-restore-outlasts-join-timeout.md) |
 | 258 | [An upgrade with one absent owner opened no partition](bug-258-upgrade-with-absent-owner.md) |
-| 259 | [`MADV_COLLAPSE` can block the agent beside a real-time thread](bug-259-collapse-blocks-agent.md) |
-| 260 | [A parent cgroup's memory limit was ignored](bug-260-parent-cgroup-limit.md) |
+| 259 | [`MADV_COLLAPSE` blocked the agent beside a real-time thread](bug-259-collapse-blocks-agent.md) |
+| 260 | [A parent cgroup's memory limit was ignored, and then counted by each member](bug-260-parent-cgroup-limit.md) |
 | 261 | [A common systemd filter killed a member](bug-261-seccomp-filter.md) |
 | 262 | [Execution ids fill the row memory within a trading day](bug-262-execution-ids-fill-memory.md) |
 | 440, 471 | [An import failed after 16,000 fills since its cutoff](bug-440-import-after-many-fills.md) |
@@ -210,6 +210,9 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
 |  | [Leads after the work on speed](leads-after-speed-work.md) |
+| 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
+| 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
+| O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |
 |  | [A kill test blocked its gateway on a full pipe](bug-new-kill-test-fills-pipe.md) |

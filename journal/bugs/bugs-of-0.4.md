@@ -174,11 +174,14 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 472 | [drop copies kept a long statement from completing](bug-472-drop-copies-starve-statement.md) |
 | 480 | [A round trip of 200 ms stopped every update](bug-480-lease-below-round-trip.md) |
 | 481 | [The runner called a run clean in which nothing was acknowledged](bug-481-runner-hides-outages.md) |
+| 500 | [With a short `update_timeout`, one overload never ended](bug-500-backlog-limit-below-round-trip.md) |
 | 540 | [Release 0.4 opened the data of 0.5, and booked a resent fill twice](bug-540-previous-release-opens-later-data.md) |
 | 526, 527 | [A spread's summary freed legs that were not booked](bug-526-corrected-summary-frees-legs.md) |
 | 541 | [An import subtracted a bust without a time twice](bug-541-untimed-bust-subtracted-twice.md) |
 | 542 | [The import of an export doubled the fills of its first moments](bug-542-export-time-doubles-fills.md) |
 | 543, 544 | [A priced total became a position, and a short became a long](bug-543-priced-total-row.md) |
+| 548 | [A repeated `import --overwrite --as-of now` dropped a fill](bug-548-repeated-overwrite-drops-fill.md) |
+| 549 | [The steps after a restore booked a fill twice](bug-549-restore-steps-double-fill.md) |
 | O13 | [A second archive took records from the first](bug-o13-second-archive.md) |
 | O14 | [Bugs O14, O31 and O45: limits that have no fix](bug-o14-o31-o45-without-fix.md) |
 | O20 | [A book that was lost entirely counted as new](bug-o20-lost-book-counts-as-new.md) |

@@ -1,9 +1,9 @@
 package io.stategrid;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link EntryProcessor}'s access to the rows under its routing key. */
 public interface ProcessorContext {
@@ -94,8 +94,8 @@ public interface ProcessorContext {
 
   /**
    * Returns an age below which no row of the replicas-only {@code table} has expired in this
-   * partition, under any retention that it has had, or {@link Long#MAX_VALUE}. It can be a sixteenth
-   * or 1 s too low. Rows that had expired before a backup do not count after its restore.
+   * partition, under any retention that it has had, or {@link Long#MAX_VALUE}. It can be a
+   * sixteenth or 1 s too low. Rows that had expired before a backup do not count after its restore.
    */
   default long getMinExpiredAgeMs(Table<?> table) {
     return Long.MAX_VALUE;

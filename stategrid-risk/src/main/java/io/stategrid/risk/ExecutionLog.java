@@ -1,7 +1,5 @@
 package io.stategrid.risk;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.stategrid.BytesField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
@@ -10,6 +8,8 @@ import io.stategrid.Row;
 import io.stategrid.Table;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * A page of one position's executions, in booking order. The row key of the newest page is the
@@ -22,8 +22,8 @@ import java.time.Duration;
  * @param entries as release 0.4 stored them: the signed quantity, the time and the original trade's
  *     time of each execution
  * @param packedLength the used bytes of {@code packedEntries}
- * @param packedEntries the {@link LogEntries} of any later page, or of the earlier pages that {@link
- *     #compactPages} has moved to a page of release 0.4
+ * @param packedEntries the {@link LogEntries} of any later page, or of the earlier pages that
+ *     {@link #compactPages} has moved to a page of release 0.4
  */
 @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
 record ExecutionLog(

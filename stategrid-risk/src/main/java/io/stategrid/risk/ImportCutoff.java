@@ -18,17 +18,26 @@ import java.util.concurrent.atomic.LongAccumulator;
  * @param uncertainUntilMs if the cutoff is only the file's modification time, the start of the
  *     import; for an export, its end. The file may include an execution between the two. Otherwise
  *     0.
+ * @param lossEpoch the cluster's loss epoch at the import
  */
 record ImportCutoff(
-    long timeMs, long importTimeMs, long epoch, long earlierPositionTimeMs, long uncertainUntilMs) {
+    long timeMs,
+    long importTimeMs,
+    long epoch,
+    long earlierPositionTimeMs,
+    long uncertainUntilMs,
+    long lossEpoch) {
   static final Table<ImportCutoff> TABLE = Table.ofReplicasOnly("risk.cutoffs", ImportCutoff.class);
   static final long KEY = 0;
+
+  /** The time of a trade that may precede any cutoff. */
+  static final long UNKNOWN_TIME_MS = 1;
 
   /** How long a load without an import may take for the batches that follow a full first one. */
   private static final long LOAD_DURATION_MS = 2000;
 
   ImportCutoff(long timeMs, long importTimeMs, long epoch) {
-    this(timeMs, importTimeMs, epoch, 0, 0);
+    this(timeMs, importTimeMs, epoch, 0, 0, 0);
   }
 
   /** Returns the cutoff in force for a position. Its {@code timeMs} is 0 if there is none. */
@@ -49,7 +58,12 @@ record ImportCutoff(
     Row<ImportCutoff> row = context.getRow(TABLE, KEY);
     row.set(
         new ImportCutoff(
-            timeMs, context.getWallTimeMs(), row.get().epoch + 1, 0, uncertainUntilMs));
+            timeMs,
+            context.getWallTimeMs(),
+            row.get().epoch + 1,
+            0,
+            uncertainUntilMs,
+            context.getLossEpoch()));
   }
 
   /** {@code timeMs} must not precede {@link #getTimeMs}, from which statements list executions. */
@@ -124,7 +138,8 @@ record ImportCutoff(
             importTimeMs,
             epoch,
             earliestTimeMs.get() < cutoff.timeMs() ? earliestTimeMs.get() : 0,
-            cutoff.uncertainUntilMs()));
+            cutoff.uncertainUntilMs(),
+            context.getLossEpoch()));
     return true;
   }
 
@@ -146,15 +161,30 @@ record ImportCutoff(
     long epoch = context.getRow(TABLE, KEY).get().epoch;
     context
         .getRow(TABLE, Long.toString(instrument))
-        .set(new ImportCutoff(timeMs, context.getWallTimeMs(), epoch, 0, uncertainUntilMs));
+        .set(
+            new ImportCutoff(
+                timeMs,
+                context.getWallTimeMs(),
+                epoch,
+                0,
+                uncertainUntilMs,
+                context.getLossEpoch()));
   }
 
-  /** Logs an execution without a time as having happened now. It does not allocate. */
+  /**
+   * Logs an execution without a time as having happened now. It does not allocate, except while a
+   * loss is unconfirmed: the execution may then be a repetition, which a repeated import includes.
+   */
   static void recordUntimedExecution(
       ProcessorContext context, long instrument, long quantity, long tradeTimeMs) {
     long timeMs = context.getWallTimeMs();
+    boolean mayBeRepeated = LossConfirmation.mayHaveLostUpdates(context);
+    long knownTimeMs = tradeTimeMs == 0 ? timeMs : tradeTimeMs;
     ExecutionLog.appendEntry(
-        context, instrument, quantity, timeMs, tradeTimeMs == 0 ? timeMs : tradeTimeMs);
+        context, instrument, quantity, timeMs, mayBeRepeated ? UNKNOWN_TIME_MS : knownTimeMs);
+    if (mayBeRepeated && getCutoff(context, instrument).lossEpoch == context.getLossEpoch()) {
+      BookRows.haltBook(context);
+    }
   }
 
   /** Logs a new trade, and returns the part of its signed quantity that the position lacks. */

@@ -87,8 +87,14 @@ final class ImportProcessor {
     boolean isComplete = state.complete() && isSameFile(state, step);
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
+    // The same positions cannot include an execution after their first run "as of now".
+    boolean repeatsCurrentCutoff =
+        !state.complete()
+            && state.positionDigest() == step.positionDigest()
+            && state.cutoffMs() == state.startTimeMs()
+            && step.cutoffMs() == step.startTimeMs();
     ImportStep firstRun =
-        isResumed && state.startTimeMs() != 0
+        (isResumed || repeatsCurrentCutoff) && state.startTimeMs() != 0
             ? step.withTimes(state.cutoffMs(), state.startTimeMs())
             : step;
     row.set(

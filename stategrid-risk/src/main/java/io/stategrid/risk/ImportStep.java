@@ -50,8 +50,8 @@ public record ImportStep(
    *     books
    * @param hasNewCutoff whether the file must be loaded again, because it has another cutoff than
    *     at its completion, or a loss was accepted since
-   * @param cutoffMs that of the resumed run, or else of this one
-   * @param startTimeMs that of the resumed run, or else of this one
+   * @param cutoffMs that of the resumed or repeated run, or else of this one
+   * @param startTimeMs that of the resumed or repeated run, or else of this one
    */
   public record Result(
       boolean hasClaim,

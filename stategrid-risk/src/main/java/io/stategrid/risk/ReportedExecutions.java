@@ -387,8 +387,7 @@ final class ReportedExecutions {
     boolean mayHaveExpired =
         report.timeMs() < horizonMs
             && (source.getBoolean(BookSource.UPGRADED)
-                || BookSources.getFirstRegistrationMs(context)
-                    < horizonMs);
+                || BookSources.getFirstRegistrationMs(context) < horizonMs);
     return report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)
         && (mayHaveExpired || StoredExecutions.mayBeImported(context, source, report));
   }

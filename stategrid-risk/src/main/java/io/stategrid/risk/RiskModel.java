@@ -273,8 +273,7 @@ public final class RiskModel {
     TradeProcessors trades = new TradeProcessors(executionRetention);
     StoredExecutions stored = new StoredExecutions(trades.getTradeTable(), executionRetention);
     TradeExpiry expiry = new TradeExpiry(trades.getTradeTable());
-    ReportedExecutions executions =
-        new ReportedExecutions(trades.getTradeTable(), expiry, stored);
+    ReportedExecutions executions = new ReportedExecutions(trades.getTradeTable(), expiry, stored);
     ReportProcessor reports = new ReportProcessor(executions);
     fillProcessor =
         Processor.of("risk.fill", 2, FillArguments.class, RiskResult.class, positions::applyFill)

@@ -1,13 +1,13 @@
 package io.stategrid.risk;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.stategrid.ReadStatus;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
+import io.stategrid.ReadStatus;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The worst cases of the books of a desk or the firm. The orders that wait share one sum. */

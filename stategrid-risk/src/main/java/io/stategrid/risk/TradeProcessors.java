@@ -167,8 +167,10 @@ final class TradeProcessors {
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
       long timeMs = arguments.getLong(TradeArguments.TIME_MS);
-      // A trade of unknown time may precede any cutoff.
-      long tradeTimeMs = timeMs != 0 ? timeMs : Math.max(1, trade.getLong(TRADE_TIME_MS));
+      long tradeTimeMs =
+          timeMs != 0
+              ? timeMs
+              : Math.max(ImportCutoff.UNKNOWN_TIME_MS, trade.getLong(TRADE_TIME_MS));
       ImportCutoff.recordUntimedExecution(
           context, instrument, Math.negateExact(quantity), tradeTimeMs);
       PositionRows.addTrade(

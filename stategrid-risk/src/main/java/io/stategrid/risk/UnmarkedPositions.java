@@ -1,11 +1,11 @@
 package io.stategrid.risk;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.stategrid.Processor;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The positions that trades have opened in instruments that have never had a mark, and whose value

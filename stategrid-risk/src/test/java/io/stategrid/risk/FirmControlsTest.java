@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import java.util.function.Supplier;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;

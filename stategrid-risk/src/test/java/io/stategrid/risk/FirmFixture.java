@@ -1,7 +1,7 @@
 package io.stategrid.risk;
 
-import io.stategrid.ReadStatus;
 import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
 import io.stategrid.testkit.cluster.TestCluster;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;

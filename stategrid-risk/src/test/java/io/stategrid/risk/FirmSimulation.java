@@ -369,7 +369,10 @@ final class FirmSimulation implements AutoCloseable {
 
   private void checkNoLeak() {
     List<Long> books = limits.getLast().books();
-    assertEquals(computeWorstCases(books), SharedSum.sumBooks(grid, SimulatedCaller.createTimer(), books), "leaked capacity");
+    assertEquals(
+        computeWorstCases(books),
+        SharedSum.sumBooks(grid, SimulatedCaller.createTimer(), books),
+        "leaked capacity");
   }
 
   private <A> void repeatUpdate(Processor<A, ?> processor, long routingKey, A arguments) {

@@ -1,11 +1,10 @@
 package io.stategrid.risk;
 
-import java.util.concurrent.CompletableFuture;
-import io.stategrid.ReadStatus;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
+import io.stategrid.ReadStatus;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import java.lang.reflect.InvocationHandler;
@@ -13,6 +12,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cutoff of a quantity that an application loads or corrects. */
 class ImportCutoffTest extends BookFixture {
@@ -20,6 +22,29 @@ class ImportCutoffTest extends BookFixture {
     reconcileBook(includedTrade, otherTrade);
     assertEquals(40, getQuantity(INSTRUMENT));
     assertEquals(6, getQuantity(OTHER_INSTRUMENT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import,trade", "trade,import", "trade"})
+  void untimedTradeAfterLossHaltsBookOnlyBesideRepeatedImport(String steps) {
+    importPosition(100, 1);
+    book.createBackup().run();
+    book.advanceTime(Duration.ofSeconds(3));
+    long cutoffMs = book.getWallTimeMs();
+    book.advanceTime(Duration.ofSeconds(1));
+
+    for (String step : steps.split(",", -1)) {
+      if (step.equals("trade")) {
+        applyTrade("1", "", -40, 1);
+      } else {
+        runInBook(context -> {
+          ImportCutoff.setTimeMs(context, cutoffMs, 0);
+          ExecutionLog.sumLaterExecutions(context, INSTRUMENT, cutoffMs, 0);
+        });
+      }
+    }
+
+    assertEquals(steps.contains("import"), getLimit().halted());
   }
 
   @Test

@@ -34,7 +34,7 @@ final class FileCutoff {
   private final boolean isStated;
   private final boolean isExplicit;
   private final boolean assumesFillsLogged;
-  private final Instant startTime;
+  private Instant startTime;
   private Instant asOf;
   private Instant fileTime = Instant.MAX;
   private long exportStartTimeMs = Long.MAX_VALUE;
@@ -86,14 +86,15 @@ final class FileCutoff {
     return fileTime.toEpochMilli();
   }
 
-  /** Returns whether an interrupted run had the same {@code --as-of}, and then takes its time. */
-  boolean resumeRun(ImportStep.Result claim) {
+  /**
+   * Returns whether the first unfinished run had the same {@code --as-of}, and then takes its time.
+   */
+  boolean adoptFirstCutoff(ImportStep.Result claim) {
     boolean isSame =
-        isStated
-            && claim.isResumed()
-            && claim.cutoffMs() == (isExplicit ? asOf.toEpochMilli() : claim.startTimeMs());
+        isStated && claim.cutoffMs() == (isExplicit ? asOf.toEpochMilli() : claim.startTimeMs());
     if (isSame) {
       asOf = Instant.ofEpochMilli(claim.cutoffMs());
+      startTime = isExplicit ? startTime : asOf;
       checkAge("Import a newer file with --overwrite");
     }
     return isSame;

@@ -248,7 +248,8 @@ public final class ImportCommand extends ClusterCommand {
               + " includes executions, such as '2027-01-08 17:00 Europe/London'. Nothing was"
               + " loaded");
     }
-    boolean resumesCutoff = setsQuantities && !overwrites && cutoff.resumeRun(claim);
+    boolean hasFirstCutoff = setsQuantities && cutoff.adoptFirstCutoff(claim);
+    boolean resumesCutoff = hasFirstCutoff && !overwrites && claim.isResumed();
     long cutoffMs = setsQuantities ? cutoff.getTimeMs() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());
     FileComparison.Options options =

@@ -1,13 +1,13 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.risk.RiskModel;
-import io.stategrid.risk.LoadResult;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Outcome;
 import io.stategrid.Processor;
 import io.stategrid.UpdateResult;
 import io.stategrid.risk.BookLoad;
+import io.stategrid.risk.LoadResult;
+import io.stategrid.risk.RiskModel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,7 +95,8 @@ public final class LoadWindow {
         book,
         compaction,
         result -> {
-          Load<?> load = result.createdCount() > 0 ? createCompaction(book, compaction, next) : next;
+          Load<?> load =
+              result.createdCount() > 0 ? createCompaction(book, compaction, next) : next;
           startAttempt(load, 1);
         });
   }

@@ -1,13 +1,11 @@
 package io.stategrid.cli.operator;
 
-import java.time.Duration;
-import java.nio.ByteBuffer;
-import io.stategrid.UpdateResult;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.stategrid.Grid;
 import io.stategrid.Outcome;
 import io.stategrid.Table;
+import io.stategrid.UpdateResult;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -25,8 +23,10 @@ import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

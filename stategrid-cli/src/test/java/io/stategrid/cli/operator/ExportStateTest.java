@@ -120,6 +120,27 @@ final class ExportStateTest {
   }
 
   @Test
+  void repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun() throws IOException {
+    Path file = writeFile("1,7,900,10,,");
+    cluster
+        .runCommandWithAction(
+            "Overwritten:",
+            () -> {
+              throw new GridException("interrupted");
+            },
+            "import",
+            file,
+            "--overwrite",
+            "--as-of=now")
+        .assertMatches(2);
+    bookTrade(cluster, System.currentTimeMillis() - 1);
+
+    cluster.runCommand("import", file, "--overwrite", "--as-of=now").assertMatches(0);
+
+    assertEquals(905, readPosition(cluster).quantity());
+  }
+
+  @Test
   void exportOfHalfReplacedBookCannotEndItsImport() throws IOException {
     cluster
         .runCommandWithAction(

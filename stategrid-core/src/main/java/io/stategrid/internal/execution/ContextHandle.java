@@ -1,10 +1,10 @@
 package io.stategrid.internal.execution;
 
-import java.time.Duration;
 import io.stategrid.ProcessorContext;
 import io.stategrid.Row;
 import io.stategrid.Table;
 import io.stategrid.internal.schema.CallLoan;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

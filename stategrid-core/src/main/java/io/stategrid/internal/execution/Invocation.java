@@ -1,6 +1,5 @@
 package io.stategrid.internal.execution;
 
-import java.time.Duration;
 import io.stategrid.GridException;
 import io.stategrid.Limits;
 import io.stategrid.ProcessorContext;
@@ -17,6 +16,7 @@ import io.stategrid.internal.schema.RowBuffer;
 import io.stategrid.internal.store.RowData;
 import io.stategrid.internal.store.RowRecord;
 import io.stategrid.internal.time.PartitionTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

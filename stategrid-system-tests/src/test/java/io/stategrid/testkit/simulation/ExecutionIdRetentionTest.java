@@ -1,12 +1,12 @@
 package io.stategrid.testkit.simulation;
 
-import io.stategrid.Table;
-import io.stategrid.Processor;
 import static io.stategrid.testkit.simulation.CounterCluster.KEY;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.stategrid.Processor;
+import io.stategrid.Table;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.FillArguments;
@@ -173,7 +173,8 @@ class ExecutionIdRetentionTest {
   }
 
   private CounterCluster createCluster(long seed) {
-    CounterCluster grid = new CounterCluster(seed, 3, builder -> model.registerWith(builder).addProcessor(READ_AGE));
+    CounterCluster grid =
+        new CounterCluster(seed, 3, builder -> model.registerWith(builder).addProcessor(READ_AGE));
     grid.getPrimary().getClient().update(RiskModel.CREATE_BOOK, KEY, new AmountArguments(1));
     grid.getPrimary().getClient().update(RiskModel.MARK, KEY, new MarkArguments(1, 10_000, 0));
     return grid;

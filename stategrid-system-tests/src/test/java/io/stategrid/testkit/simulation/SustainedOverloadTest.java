@@ -182,9 +182,9 @@ class SustainedOverloadTest {
     arguments.set(new Counter(0, "x".repeat(1000)));
     List<UpdateSession> sessions = new ArrayList<>();
 
-    // 400 calls a second for 10 s, and then 50. A session for each call stands for futures.
-    for (int step = 0; step < 400; step++) {
-      for (int count = step < 100 ? 40 : 5; count > 0; count--) {
+    // 400 calls a second for 30 s, and then 70. A session for each call stands for futures.
+    for (int step = 0; step < 600; step++) {
+      for (int count = step < 300 ? 40 : 7; count > 0; count--) {
         sessions.add(caller.getNode().openSession(1));
         assertTrue(sessions.getLast().trySubmit(slowIncrement, KEY, arguments, 0));
       }

@@ -1,0 +1,11 @@
+# Bug 548: a repeated `import --overwrite --as-of now` dropped a fill
+
+**Found by.** Independent, model-run testing.
+
+**Symptom.** The import was killed, a working order filled, and the command was repeated as typed. The book held 100 instead of 180, and granted 900 with 200 of headroom.
+
+**Cause.** A repetition kept the first run's time only if that run had confirmed the file, which an overwrite never does. So `now` moved past the fill.
+
+**Fix.** While a name is incomplete, each run "as of now" with the same positions has the time of the first. That also covers a first run that was refused. If a newer file has the same positions, the executions in between add up to nothing, so the earlier time is right for it too.
+
+**Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun`. The tester's script passes on real processes.

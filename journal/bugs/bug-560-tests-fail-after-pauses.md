@@ -17,3 +17,6 @@ Ending the notice at the next poll instead of after 250 ms would only make the f
 | Test | Before | Now | Why it is as strict |
 | --- | --- | --- | --- |
 | `RandomTrading.runSteps`, in `ContractViolationTest`, `LedgerFaultTest` and `ReleaseUpgradeTest` | Each book grants at once after each step. | `BookChecker.assertGranting` accepts only `UNRECONCILED`, only after a new notice of a lag or a change of a replica set, and only if it ends within 15 s. | The venue answers nothing during that wait, so a suspension still fails. The book is then compared with the ledger, and the number of statements is still checked. Under the same pauses, all 33 cases pass. |
+| `GatewaySuspensionTest.refusesOtherProcessBeforeLogonAndAfterClose`, `logoutAtEndTimeSuspendsNothing` | The first reservation is granted. | They wait for the grant. | The book must not be suspended or halted at any attempt, and there must have been only the first statement. |
+| `GatewayPipelineTest.otherProcessesRefuseOnlyOnceUnreadMessageFollowsFillOfReservedOrder` | Waited for a renewal after the held fill, and then 0.5 s. After a pause the gateway skips that renewal, and sends no other. | Waits 1.5 s, and repeats the last renewal itself. | The fill is held at least as long before the grant. A repeated renewal has an old lag number, so it ends no notice. |
+| `GatewayPipelineTest.otherProcessesRefuseBeforeNoticeOfLagArrives`, expected to fail | Passed, and so failed the build, if the end of an earlier notice was among the held updates. | First checks that the book grants. | The later assertions are unchanged. |

@@ -20,7 +20,7 @@ import quickfix.field.PossDupFlag;
  * What the gateway needs of a QuickFIX/J session, which is created after its application. As a
  * filter, it sees each message before QuickFIX/J queues, rejects or drops it.
  */
-final class FixSession extends IoFilterAdapter {
+final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProgress {
   /** Keeps a mass status request from overtaking an order that has passed its last check. */
   final Object requestLock = new Object();
 
@@ -98,7 +98,8 @@ final class FixSession extends IoFilterAdapter {
     return disconnectionCount.get() > 0;
   }
 
-  boolean isLoggedOn() {
+  @Override
+  public boolean isLoggedOn() {
     return getSession().isLoggedOn() && !getSession().isLogoutSent();
   }
 
@@ -111,7 +112,8 @@ final class FixSession extends IoFilterAdapter {
   }
 
   /** Returns the MsgSeqNum of the venue's newest message, processed or not; or 0. */
-  int getLastNumber() {
+  @Override
+  public int getLastNumber() {
     return lastNumber;
   }
 
@@ -123,7 +125,8 @@ final class FixSession extends IoFilterAdapter {
   }
 
   /** Works as {@link #hasProcessed}, but their reports may still be in the pipeline. */
-  boolean hasDispatched(int sequenceNumber) {
+  @Override
+  public boolean hasDispatched(int sequenceNumber) {
     return isPast(getExpectedNumber(), sequenceNumber);
   }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 
 /**
  * Stops the orders of other processes in a book while the gateway is behind a report that may add
@@ -20,14 +21,29 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * journal/decisions/source-liveness.md.
  */
 final class LagMonitor {
+  /** The progress of the venue's messages, as {@link FixSession} defines it. */
+  interface MessageProgress {
+    boolean isLoggedOn();
+
+    int getLastNumber();
+
+    boolean hasDispatched(int sequenceNumber);
+  }
+
+  /** Works as {@link io.stategrid.risk.Reconciler#submitLag}. */
+  interface NoticeSender {
+    CompletableFuture<UpdateResult<SourceState>> submitLag(long book, boolean isLagging);
+  }
+
   /** A report that may add to a worst case, on its way to the grid. */
   static final class RaisingReport {
     private final long book;
-    private final long timeNs = System.nanoTime();
+    private final long timeNs;
     private volatile boolean isFinished;
 
-    private RaisingReport(long book) {
+    private RaisingReport(long book, long timeNs) {
       this.book = book;
+      this.timeNs = timeNs;
     }
 
     void markFinished() {
@@ -53,21 +69,23 @@ final class LagMonitor {
   /** The time in which the grid notices a dead gateway. A notice of a lag lasts as long. */
   private static final long MAX_LAG_NS = Duration.ofMillis(250).toNanos();
 
-  private final RiskClient risk;
-  private final FixSession session;
+  private final NoticeSender sender;
+  private final MessageProgress session;
+  private final LongSupplier clock;
   private final Set<Long> books;
   private final Queue<RaisingReport> reports = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final Map<Long, Notice> noticesByBook = new ConcurrentHashMap<>();
 
-  LagMonitor(RiskClient risk, FixSession session, Set<Long> books) {
-    this.risk = risk;
+  LagMonitor(NoticeSender sender, MessageProgress session, Set<Long> books, LongSupplier clock) {
+    this.sender = sender;
+    this.clock = clock;
     this.session = session;
     this.books = books;
   }
 
   RaisingReport addReport(long book) {
-    RaisingReport report = new RaisingReport(book);
+    RaisingReport report = new RaisingReport(book, clock.getAsLong());
     reports.add(report);
     return report;
   }
@@ -79,7 +97,7 @@ final class LagMonitor {
 
   /** Waits for no update, so that an unavailable partition delays no other book's notice. */
   void pollLag() {
-    long nowNs = System.nanoTime();
+    long nowNs = clock.getAsLong();
     Set<Long> unsavedBooks = findUnsavedBooks(nowNs);
     Set<Long> laggingBooks = hasOverdueMessage(nowNs) ? books : unsavedBooks;
     for (long book : laggingBooks) {
@@ -102,7 +120,7 @@ final class LagMonitor {
 
   private void submitNotice(long book, boolean isLagging, long nowNs) {
     noticesByBook.put(
-        book, new Notice(isLagging, nowNs, risk.getReconciler().submitLag(book, isLagging)));
+        book, new Notice(isLagging, nowNs, sender.submitLag(book, isLagging)));
   }
 
   private Set<Long> findUnsavedBooks(long nowNs) {

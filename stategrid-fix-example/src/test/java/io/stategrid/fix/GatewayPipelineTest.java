@@ -107,7 +107,7 @@ class GatewayPipelineTest extends VenueModelFixture {
       assertTrue(session.isLoggedOn());
       session.sendMessage("0", "");
       // The gateway renews no lease meanwhile, whose end is not the subject of this test.
-      renewalsByBook.values().forEach(Runnable::run);
+      renewLeases();
       Thread.sleep(200);
     }
     assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
@@ -170,12 +170,16 @@ class GatewayPipelineTest extends VenueModelFixture {
   void otherProcessesRefuseOnlyOnceUnreadMessageFollowsFillOfReservedOrder() throws Exception {
     startGateway(createHoldingMember());
     ModelOrder order = placeOrder("a", 100);
+    waitUntil(() -> renewalsByBook.size() == 2);
     heldProcessor = REPORT_PROCESSOR;
     model.fillOrder(order, 10, "");
-    int firstCount = renewalCount.get();
-    waitUntil(() -> heldUpdates.size() == 1 && renewalCount.get() > firstCount);
-    Thread.sleep(500);
-    waitUntil(() -> reserveInOtherProcess() == RiskStatus.APPLIED);
+    waitUntil(() -> heldUpdates.size() == 1);
+    Thread.sleep(1500); // Exceeds the interval of the renewals.
+    waitUntil(() -> {
+      // The gateway renews no lease now, but a false suspicion of its member ends only with one.
+      renewLeases();
+      return reserveInOtherProcess() == RiskStatus.APPLIED;
+    });
 
     // A heartbeat waits for the earlier reports.
     session.sendMessage("0", "");
@@ -188,7 +192,12 @@ class GatewayPipelineTest extends VenueModelFixture {
   @ExpectedToFail("Only a notice, the member's failure or the lease's end tells the book.")
   void otherProcessesRefuseBeforeNoticeOfLagArrives() throws Exception {
     startGateway(createHoldingMember());
-    heldProcessor = ".*";
+    // The end of an earlier refusal must not be among the held updates.
+    waitUntil(() -> {
+      releaseUpdates();
+      heldProcessor = ".*";
+      return reserveInOtherProcess() == RiskStatus.APPLIED;
+    });
     try {
       model.fillOrder(model.createOrder("m", book, 1000), 1000, "");
       waitUntil(() -> !heldUpdates.isEmpty());
@@ -254,6 +263,10 @@ class GatewayPipelineTest extends VenueModelFixture {
     assertEquals(RiskStatus.HALTED, submitOrder("b", 1));
     gateway.close();
     assertEquals(0, controls.getUsage(RiskScope.ofBook(book)).worstCases().longAmount());
+  }
+
+  private void renewLeases() {
+    renewalsByBook.values().forEach(Runnable::run);
   }
 
   private void releaseUpdates() {

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.stategrid.Outcome;
@@ -53,7 +54,7 @@ class GatewaySuspensionTest extends VenueModelFixture {
     assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
     session.isAccepting = true;
     awaitReconciliation();
-    assertEquals(RiskStatus.APPLIED, reserveInOtherProcess());
+    assertOtherProcessIsGranted();
     gateway.close();
     assertEquals(RiskStatus.UNRECONCILED, reserveInOtherProcess());
   }
@@ -186,7 +187,16 @@ class GatewaySuspensionTest extends VenueModelFixture {
         "EndTime=" + DateTimeFormatter.ISO_LOCAL_TIME.format(now.plusSeconds(20)));
     awaitDisconnection();
     waitUntil(() -> !session.isLoggedOn());
-    assertEquals(RiskStatus.APPLIED, reserveInOtherProcess());
+    assertOtherProcessIsGranted();
+  }
+
+  /** A pause of the gateway may delay the grant, but must not suspend the book. */
+  private void assertOtherProcessIsGranted() throws InterruptedException {
+    waitUntil(() -> {
+      assertFalse(isRefusingOrders());
+      return reserveInOtherProcess() == RiskStatus.APPLIED;
+    });
+    assertEquals(1, countMessages("AF"), "statementCount");
   }
 
   private void setSuspended(String sessionName, boolean isSuspended) {

@@ -208,6 +208,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O44 | [O44: an import ignored the limits and halts of an export](bug-o44-limits-file-of-export.md) |
 | O49 | [A setter on a row of `forEachRow` wrote nothing](bug-o49-setter-of-listed-row.md) |
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
+| 521 | [A gateway saw no lag while its backlog was in its socket](bug-521-backlog-in-socket.md) |
+| 522, 523 | [A long statement suspended the session's other books](bug-522-long-statement-suspends-other-books.md) |
 | 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |

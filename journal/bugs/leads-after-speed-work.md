@@ -22,5 +22,4 @@ Not tried on real processes: `LagMonitor` under a backlog, the fixes of O27 and 
 | `full-maintenance.yaml` on 60 hosts of 4 cores is no better than after [the fix of overload](../decisions/sustained-overload.md). | One run of `e26ac714`, on other machines: 93.7% of the fills and 86.6% of the marks were acknowledged, and a leave stopped a key for 13.7 s. The role of the hottest partition circled among its three saturated replicas. |
 | Cold JVMs still refuse marks at an opening. | `medium-open.yaml` at `c3f2b291`, three runs: 18, 42 and 29% of the marks were acknowledged in the first 3 s, while compilers took 20 to 22 cores. Refusals ended after 9 s. |
 | A blocking update took 3 ms in the peer comparison, against 0.27 ms earlier. | Release 0.4 took as long in the same runs, which had shortened steps. The highest rates were 1.12, 1.49 and 1.69M/s for it, and 1.43, 1.57 and 1.66M/s for `f56ca1df`. |
-| `ContractViolationTest` failed once on overloaded cores: a book refused reservations without a fault. | No suspension was logged. `LagMonitor` is the suspect. |
 | A restart beside a link of 1 Mbit/s takes 3.3 s in the simulator, instead of 0.08. | The change lies between `37e987d7` and `90acb042`. |

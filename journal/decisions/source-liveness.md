@@ -40,7 +40,7 @@ the gateway's own orders already wait for the same reports, and most of a burst 
 | The owner compares each report's age | It sees no report that is stuck, and none of another book. Not built. |
 | **The gateway sends a notice** | No update unless it is behind. |
 
-An unread message that is 250 ms old stops every book of the session. A report that is read but not saved stops its own book, and only if it may raise a worst case; the fill of a reserved order does not.
+An unread message that is 250 ms old, also [in the socket](../bugs/bug-521-backlog-in-socket.md), stops every book of the session. A report that is read but not saved stops its own book, and only if it may raise a worst case; the fill of a reserved order does not.
 The bound is the failure detector's, so a slow gateway is no worse than a dead one. A notice lasts at least as long, which bounds the updates of a gateway that stays near the bound.
 
 The notices of a book are numbered, so a delayed end cannot undo a later lag. Each renewal repeats the number: otherwise an accepted loss of the end would stop the book for good.

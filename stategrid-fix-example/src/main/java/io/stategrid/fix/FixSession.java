@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.filterchain.IoFilterChain;
 import org.apache.mina.core.session.IoSession;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -24,6 +25,7 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   /** Keeps a mass status request from overtaking an order that has passed its last check. */
   final Object requestLock = new Object();
 
+  private final SocketBacklog backlog = new SocketBacklog();
   private final AtomicInteger callbackCount = new AtomicInteger();
   private final AtomicInteger disconnectionCount = new AtomicInteger();
   private volatile @Nullable Session session;
@@ -44,6 +46,16 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  void addToChain(IoFilterChain chain) {
+    backlog.addToChain(chain);
+    chain.addLast("arrivals", this);
+  }
+
+  @Override
+  public boolean pollBacklog() {
+    return backlog.pollBacklog();
   }
 
   void bindSession(SessionID sessionId) {

@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
+import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.SourceState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,12 +26,15 @@ final class LagMonitor {
   interface MessageProgress {
     boolean isLoggedOn();
 
+    /** See {@link SocketBacklog#pollBacklog}. */
+    boolean pollBacklog();
+
     int getLastNumber();
 
     boolean hasDispatched(int sequenceNumber);
   }
 
-  /** Works as {@link io.stategrid.risk.Reconciler#submitLag}. */
+  /** Works as {@link Reconciler#submitLag}. */
   interface NoticeSender {
     CompletableFuture<UpdateResult<SourceState>> submitLag(long book, boolean isLagging);
   }
@@ -51,7 +55,7 @@ final class LagMonitor {
     }
   }
 
-  /** The newest MsgSeqNum at a poll. */
+  /** The newest MsgSeqNum at a poll, and the first poll at which it may have been in the socket. */
   private record Arrival(int sequenceNumber, long timeNs) {}
 
   /** A book's last {@code submitLag}. */
@@ -62,12 +66,19 @@ final class LagMonitor {
           && !result.isCompletedExceptionally()
           && result.join().outcome() == Outcome.APPLIED;
     }
+
+    boolean needsRepetition(long nowNs) {
+      return result.isDone() && (!isApplied() || nowNs - timeNs >= REPETITION_INTERVAL_NS);
+    }
   }
 
   static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The time in which the grid notices a dead gateway. A notice of a lag lasts as long. */
   private static final long MAX_LAG_NS = Duration.ofMillis(250).toNanos();
+
+  /** Each repetition of a notice extends the lease, which the gateway cannot renew meanwhile. */
+  private static final long REPETITION_INTERVAL_NS = Reconciler.LEASE_DURATION.toNanos() / 4;
 
   private final NoticeSender sender;
   private final MessageProgress session;
@@ -76,6 +87,10 @@ final class LagMonitor {
   private final Queue<RaisingReport> reports = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final Map<Long, Notice> noticesByBook = new ConcurrentHashMap<>();
+  private boolean hasBacklog;
+
+  /** The first poll of the socket's backlog. */
+  private long backlogStartNs;
 
   LagMonitor(NoticeSender sender, MessageProgress session, Set<Long> books, LongSupplier clock) {
     this.sender = sender;
@@ -102,7 +117,7 @@ final class LagMonitor {
     Set<Long> laggingBooks = hasOverdueMessage(nowNs) ? books : unsavedBooks;
     for (long book : laggingBooks) {
       Notice notice = noticesByBook.get(book);
-      if (notice == null || !notice.isLagging || (notice.result.isDone() && !notice.isApplied())) {
+      if (notice == null || !notice.isLagging || notice.needsRepetition(nowNs)) {
         submitNotice(book, true, nowNs);
       }
     }
@@ -137,17 +152,20 @@ final class LagMonitor {
   }
 
   private boolean hasOverdueMessage(long nowNs) {
+    backlogStartNs = hasBacklog ? backlogStartNs : nowNs;
+    hasBacklog = session.pollBacklog();
     int lastNumber = session.getLastNumber();
     boolean isLoggedOn = session.isLoggedOn();
     if (!isLoggedOn || (!arrivals.isEmpty() && arrivals.getLast().sequenceNumber > lastNumber)) {
       arrivals.clear(); // The numbers may restart, and the next logon needs a statement.
     }
     if (isLoggedOn && (arrivals.isEmpty() || arrivals.getLast().sequenceNumber < lastNumber)) {
-      arrivals.add(new Arrival(lastNumber, nowNs));
+      arrivals.add(new Arrival(lastNumber, backlogStartNs));
     }
     while (!arrivals.isEmpty() && session.hasDispatched(arrivals.getFirst().sequenceNumber)) {
       arrivals.removeFirst();
     }
-    return !arrivals.isEmpty() && nowNs - arrivals.getFirst().timeNs >= MAX_LAG_NS;
+    return (hasBacklog && nowNs - backlogStartNs >= MAX_LAG_NS)
+        || (!arrivals.isEmpty() && nowNs - arrivals.getFirst().timeNs >= MAX_LAG_NS);
   }
 }

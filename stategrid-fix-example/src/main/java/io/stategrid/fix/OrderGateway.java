@@ -78,7 +78,7 @@ public final class OrderGateway implements AutoCloseable {
             new MessageFactory());
     initiator.setIoFilterChainBuilder(chain -> {
       SerialWriteFilter.addToChain(chain);
-      chain.addLast("arrivals", session);
+      session.addToChain(chain);
     });
     risk.retryAction(books::writeSuspensions);
     risk.retryAction(() -> applier.loadOrders(books.getBooks()));

@@ -21,6 +21,7 @@ class LagMonitorTest implements LagMonitor.MessageProgress {
   private int lastNumber;
   private int dispatchedNumber;
   private boolean isLoggedOn = true;
+  private boolean hasBacklog;
   private Outcome outcome = Outcome.APPLIED;
   private final LagMonitor monitor =
       new LagMonitor(
@@ -81,6 +82,39 @@ class LagMonitorTest implements LagMonitor.MessageProgress {
   }
 
   @Test
+  void backlogOfSocketStopsEveryBookWithin300MsUntilItsLastMessageIsRead() {
+    hasBacklog = true;
+    while (nowMs < 1000) {
+      dispatchedNumber = ++lastNumber;
+      pollUntil(nowMs + 50);
+    }
+    assertNotices("300 ms: book=1 lags", "300 ms: book=2 lags");
+
+    hasBacklog = false;
+    lastNumber++;
+    pollUntil(1100);
+    dispatchedNumber++;
+    pollUntil(2000);
+    assertNotices("1150 ms: book=1 is current", "1150 ms: book=2 is current");
+  }
+
+  @Test
+  void backlogsBelow250MsStopNoBook() {
+    while (nowMs < 5000) {
+      hasBacklog = nowMs % 300 != 250;
+      pollUntil(nowMs + 50);
+    }
+    assertNotices();
+  }
+
+  @Test
+  void repeatsNoticeWellWithinLease() {
+    monitor.addReport(1);
+    pollUntil(11_000);
+    assertNotices("250 ms: book=1 lags", "5250 ms: book=1 lags", "10250 ms: book=1 lags");
+  }
+
+  @Test
   void repeatsEachNoticeUntilItIsApplied() {
     LagMonitor.RaisingReport report = monitor.addReport(1);
     outcome = Outcome.UNKNOWN;
@@ -109,6 +143,11 @@ class LagMonitorTest implements LagMonitor.MessageProgress {
   @Override
   public boolean isLoggedOn() {
     return isLoggedOn;
+  }
+
+  @Override
+  public boolean pollBacklog() {
+    return hasBacklog;
   }
 
   @Override

@@ -181,6 +181,18 @@ final class BookSources {
     }
   }
 
+  /** Returns whether the step repeats the notice of the lag that now stops the book. */
+  static boolean isLagRepeated(Row<BookSource> source, SourceStep step) {
+    return isLagging(source)
+        && source.getLong(BookSource.WRITER_ID) == step.writerId()
+        && source.getLong(BookSource.LAG_NUMBER) == step.lagNumber();
+  }
+
+  private static boolean isLagging(Row<BookSource> source) {
+    return source.getLong(BookSource.LAG_NUMBER) % 2 == 1
+        && source.getBoolean(BookSource.HAS_ACTIVE_WRITER);
+  }
+
   /** Ignores a delayed step, and one of a replaced writer. */
   static void setLagNumber(ProcessorContext context, Row<BookSource> source, SourceStep step) {
     if (source.getLong(BookSource.WRITER_ID) == step.writerId()
@@ -330,9 +342,7 @@ final class BookSources {
       Row<BookSource> source = context.getRow(BookSource.TABLE, name);
       refreshSource(context, source);
       expiryMs = Math.min(expiryMs, source.getLong(LEASE_EXPIRY_MS));
-      hasLag |=
-          source.getLong(BookSource.LAG_NUMBER) % 2 == 1
-              && source.getBoolean(BookSource.HAS_ACTIVE_WRITER);
+      hasLag |= isLagging(source);
       if (source.getBoolean(SUSPENDED)) {
         suspendedNames.add(name);
       } else if (source.getLong(BookSource.MEMBER_ID) != 0) {

@@ -108,10 +108,13 @@ final class PendingCopies {
     }
   }
 
-  /** Suspends all sources once for each overdue copy. Returns the cause, or "". */
+  /**
+   * Suspends all sources once for each overdue copy. Returns the cause, or "". A source that lags
+   * may hold the original, and the book grants nothing until it has caught up.
+   */
   String suspendAtRenewal(ProcessorContext context) {
     return context.getPartitionTimeMs() < getHead(context).getLong(GRACE_END_MS)
-        ? ""
+ || BookControls.getRow(context).getBoolean(BookControls.HAS_LAGGING_SOURCE)       ? ""
         : suspendForOverdueCopies(context, "", Long.MAX_VALUE);
   }
 

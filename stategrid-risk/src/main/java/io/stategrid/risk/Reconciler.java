@@ -127,7 +127,7 @@ public final class Reconciler {
   /**
    * Tells the book, without waiting, whether this writer holds reports that it cannot apply in
    * time. While it does, the book refuses reservations, but needs no statement. The last call
-   * counts, and each {@link #renewLeases} repeats it.
+   * counts, and each {@link #renewLeases} repeats it. A repeated notice of a lag extends the lease.
    */
   public CompletableFuture<UpdateResult<SourceState>> submitLag(long book, boolean isLagging) {
     lagNumbersByBook.compute(

@@ -32,7 +32,12 @@ final class SourceProcessor {
     Row<BookSource> source = BookSources.getSource(context, step.source());
     expiry.recordRetention(context);
     switch (step.kind()) {
-      case SET_LAG -> BookSources.setLagNumber(context, source, step);
+      case SET_LAG -> {
+        if (BookSources.isLagRepeated(source, step) && !source.getBoolean(SUSPENDED)) {
+          BookSources.resumeSource(context, source, true);
+        }
+        BookSources.setLagNumber(context, source, step);
+      }
       case RENEW -> {
         if (source.getLong(WRITER_ID) == step.writerId() && !source.getBoolean(HAS_ACTIVE_WRITER)) {
           source.setBoolean(HAS_ACTIVE_WRITER, true);

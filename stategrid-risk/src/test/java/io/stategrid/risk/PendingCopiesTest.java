@@ -72,6 +72,22 @@ class PendingCopiesTest extends BookFixture {
     assertEquals(!isOriginalReported, renewLease().needsStatement());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDuringLagOfOtherSourceIsOverdueOnlyAfterIt(boolean isOriginalReported) {
+    OrderReport trade = createTrade("a", "1", 40);
+    applyCopy(trade);
+    reconciler.submitLag(BOOK, true).join();
+    book.advanceTime(Duration.ofSeconds(5));
+    assertFalse(copySource.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+    assertEquals(UNRECONCILED, reserveAmount(1));
+    if (isOriginalReported) {
+      applyReport(trade, 40, 0);
+    }
+    reconciler.submitLag(BOOK, false).join();
+    assertEquals(!isOriginalReported, renewLease().needsStatement());
+  }
+
   @Test
   void lastStatementHaltsOnceForUnlistedCopy() {
     applyCopy(createTrade("a", "1", 40));

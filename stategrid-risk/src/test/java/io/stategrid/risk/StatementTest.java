@@ -190,6 +190,28 @@ class StatementTest extends BookFixture {
   }
 
   @Test
+  void repeatedNoticeOfLagExtendsLease() {
+    for (int index = 0; index < 3; index++) {
+      reconciler.submitLag(BOOK, true).join();
+      book.advanceTime(Reconciler.LEASE_DURATION.minusSeconds(5));
+      assertEquals(UNRECONCILED, reserveAmount(1));
+    }
+    reconciler.submitLag(BOOK, false).join();
+    assertHeadroom(LIMIT);
+  }
+
+  @Test
+  void noOtherNoticeExtendsLease() {
+    reconciler.renewLeases(List.of(BOOK));
+    book.advanceTime(Reconciler.LEASE_DURATION.minusMillis(1));
+    reconciler.submitLag(BOOK, false).join();
+    reconciler.submitLag(BOOK, true).join();
+    createReconciler(SOURCE).submitLag(BOOK, true).join();
+    book.advanceTime(Duration.ofMillis(1));
+    assertTrue(reconciler.submitLag(BOOK, true).join().getValueOrThrow().needsStatement());
+  }
+
+  @Test
   void delayedStepDoesNotEndLaterLag() {
     reconciler.submitLag(BOOK, true).join();
     reconciler.submitLag(BOOK, false).join();

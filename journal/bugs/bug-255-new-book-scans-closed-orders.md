@@ -14,5 +14,14 @@ A cluster whose partitions are all in their first epoch, without a restore, has 
 
 **Still open** for 8 days after an upgrade or a restore. A second table for new closed orders would have shortened each scan within those days, but not the first ones. It would also cost every order a lookup for good, and rename a public table. Not built.
 
+Two more options failed on reading the releases' code:
+
+| Option | Result |
+| --- | --- |
+| Skip the scan in a cluster without a row in `risk.sessions`, which the gateways of 0.2 and 0.3 wrote. Release 0.4 stores no working order as closed. | Their report processor was public, so an application's own gateway left such an order without that row. A stall would become an order past a limit. |
+| Scan once for each partition, at the join | A member cannot list replicas-only rows, and a processor sees only its routing key. One scan on the primary is the stall itself. |
+
+A fix needs a scan that spans duty cycles, or a count of each table's rows for each routing key in the row store.
+
 **Test.** `FirmControlsTest.newBookVisitsClosedOrdersOnlyWhileThoseOfEarlierReleaseCanExist`; `LateLimitTest.reservesWorkingOrderThatEarlierReleaseStoredAsClosed`, unchanged.
 `newBookOfUpgradedClusterVisitsNoClosedOrder` is expected to fail.

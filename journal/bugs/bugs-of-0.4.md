@@ -73,6 +73,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 262 | [Execution ids fill the row memory within a trading day](bug-262-execution-ids-fill-memory.md) |
 | 440, 471 | [An import failed after 16,000 fills since its cutoff](bug-440-import-after-many-fills.md) |
 | 520 | [After a change of the retention, a statement booked an expired trade again](bug-520-retention-change-doubles-trade.md) |
+| 550 | [The first statement after the upgrade halted a book for a bust that 0.4 had booked](bug-550-upgrade-halts-corrected-bust.md) |
 | 590 | [A member without a copy of the positions reserved before the upgrade's count](bug-590-order-before-upgrade-count.md) |
 | 591 | [Pending drop copies blocked the renewals of a book with many sources](bug-591-copies-exceed-row-limit.md) |
 | 592 | [A blocking order check forwarded one read after another](bug-592-sum-forwards-reads-in-sequence.md) |
@@ -207,6 +208,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O43 | [O43: an upgraded backup passed for the cluster of an export](bug-o43-checksum-of-upgraded-backup.md) |
 | O44 | [O44: an import ignored the limits and halts of an export](bug-o44-limits-file-of-export.md) |
 | O49 | [A setter on a row of `forEachRow` wrote nothing](bug-o49-setter-of-listed-row.md) |
+| O79 | [A dead holder's allowance stays held until an operator releases it](bug-o79-dead-holder-keeps-allowance.md) |
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
 | 521 | [A gateway saw no lag while its backlog was in its socket](bug-521-backlog-in-socket.md) |
 | 522, 523 | [A long statement suspended the session's other books](bug-522-long-statement-suspends-other-books.md) |

@@ -92,7 +92,26 @@ Rejected on paper:
 - **A log record that appends to a row.** It would remove the delta rows and most log bytes. But replay over a fuzzy snapshot, patches and write batches all rely on whole rows.
 - **A B-tree.** It adapts to every form, but each fill would copy four or five long rows.
 
-## Not built: trades, and a disk tier
+## Tried: trades in buckets
+
+[A prototype](packed-trades/prototype.patch) for `5020c968` gives a bucket's entry a payload: the whole id, instrument, quantity, order hash and time. A repetition or a second leg restores the trade's row from it, so the comparison stays exact.
+It covers the trade processor only; busts would restore the row in the same way. The patch also makes `FillBenchmark` send trades: 2M on one position, with ids of 18 characters, to three saturated members on four cores.
+
+| Trades | Runs of each | Row bytes, rows; packed | Disk bytes | Agents' CPU time, us | 48 GiB at 30,000/s last |
+| --- | --- | --- | --- | --- | --- |
+| Without an order | 2 | 208; 49 | 186; 530 to 640 | 7.9 to 9.5; 13.0 to 15.6 | 2.3; 9.8 hours |
+| Each with its own order | 1 | 601; 447 | 265; 610 to 650 | 14.6 to 16.8; 16.6 to 20.5 | 48; 64 minutes |
+
+Every sampled repetition after a failover was rejected. It was not kept:
+
+- It bounds nothing. The retention of a week needs under 12 bytes for each, and the id, the order hash and the time alone take more.
+- I had expected the trades to be the problem. A closed order's row takes 390 bytes for 7 days, so real traffic gains a quarter.
+- It triples the log bytes of every trade, also where memory is ample, and adds a stored format for good.
+- A gateway's trade is rewritten by its next statement, and a statement file scans those rows, so it needs more than this.
+
+A fix must move closed orders and trades out of memory together, which is the disk tier below.
+
+## Not built: trades in streams, and a disk tier
 
 A trade's row has mutable state for busts, corrections and statements, and several processors scan its table. An unamended trade that a statement has listed could move to a stream,
 if its id ends in a number, with quantity, time and order hash. It would return to a row at an amendment. The scans must go first.

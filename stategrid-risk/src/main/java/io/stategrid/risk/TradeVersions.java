@@ -54,6 +54,9 @@ final class TradeVersions {
   private final List<Version> versions = new ArrayList<>();
   private final SortedMap<Long, Long> storedChangesByTime;
 
+  /** The last quantity other than 0 of a trade that release 0.4 has amended; else 0. */
+  private long unversionedQuantity;
+
   TradeVersions(Row<Trade> trade) {
     for (ByteBuffer bytes = ByteBuffer.wrap(trade.getBytes(VERSIONS)); bytes.hasRemaining(); ) {
       versions.add(
@@ -65,6 +68,7 @@ final class TradeVersions {
       long amendmentTimeMs = trade.getLong(AMENDMENT_TIME_MS);
       if (amendmentTimeMs != 0) {
         versions.add(new Version(trade.getLong(TIME_MS), trade.getLong(REPORTED_QUANTITY)));
+        unversionedQuantity = trade.getLong(QUANTITY);
       }
       versions.add(new Version(Math.max(amendmentTimeMs, trade.getLong(TIME_MS)), quantity));
     }
@@ -87,8 +91,10 @@ final class TradeVersions {
         : versions.getLast().timeMs;
   }
 
+  /** {@code signedQuantity} must not be 0. */
   boolean hasQuantity(long signedQuantity) {
-    return versions.stream().anyMatch(version -> version.quantity == signedQuantity);
+    return signedQuantity == unversionedQuantity
+        || versions.stream().anyMatch(version -> version.quantity == signedQuantity);
   }
 
   boolean hasAmendment(OrderReport amendment) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test stores rows as one of the releases f4c13b4, 1d28820 and f50aa4d8 did. */
 class BookUpgradeTest extends BookFixture {
-  private static final Table<Trade> TRADES = getTable("risk.trades");
+  static final Table<Trade> TRADES = getTable("risk.trades");
   private static final Table<Report> REPORTS = getTable("risk.reports");
 
   @BeforeEach

@@ -63,6 +63,14 @@ class KnownOrderIssuesTest {
   }
 
   @Test
+  @ExpectedToFail("Only the venue knows whether the holder has sent unrecorded orders.")
+  void allowanceOfDeadHolderIsReleased() {
+    holder.close();
+    cluster.advanceTime(Duration.ofHours(1));
+    assertEquals(List.of(), new AllowanceControls(grid).listAllowances(1));
+  }
+
+  @Test
   @ExpectedToFail("The holder may have accepted orders in any instrument that has a mark.")
   void riseOfUntradedInstrumentRefusesNoOrder() {
     publishMark(1, OTHER_INSTRUMENT, 200);

@@ -151,6 +151,35 @@ class StatementCheckTest extends BookFixture {
     assertEquals(HALTED, applyStatement(bust).status());
   }
 
+  /** A missed correction halts, because the row has no time for the quantity that was busted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statementRepeatsBustOfCorrectedTradeThatRelease4HasBooked(boolean hasMissedCorrection) {
+    applyMark(1, 1);
+    reconcileBook();
+    OrderReport trade = createTrade("a", "1", 10);
+    OrderReport missed = createAmendment(ReportType.CORRECTION, "4", "1", 8);
+    OrderReport correction = createAmendment(ReportType.CORRECTION, "2", "1", 6);
+    applyReport(trade, 10, 0);
+    applyReport(correction, 6, 0);
+    setCutoff(Duration.ZERO);
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "1", 6);
+    applyReport(bust, 0, 0);
+    runInBook(context ->
+        context
+            .getRow(BookUpgradeTest.TRADES, SOURCE + "/" + TRADE_DATE + "/1")
+            .setBytes(TradeProcessors.VERSIONS, new byte[0], 0, 0));
+
+    if (hasMissedCorrection) {
+      assertEquals(HALTED, applyStatement(trade, missed, correction, bust).status());
+      return;
+    }
+    for (int count = 0; count < 2; count++) {
+      reconcileBook(trade, correction, bust);
+      assertHeadroom(LIMIT);
+    }
+  }
+
   @Test
   void fileOfVenueWhoseClockIsAheadMustFollowSuspension() {
     long venueTimeMs = book.getWallTimeMs() + 2000;

@@ -27,7 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.opentest4j.AssertionFailedError;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
 class DegradedHostTest {
@@ -284,6 +286,24 @@ class DegradedHostTest {
   void degradedHostOfThreeRegainsItsVoteAfterPause(
       @CartesianTest.Enum LinkFault fault, @CartesianTest.Values(ints = {0, 1}) int victimIndex) {
     assertVoteReturns(fault, victimIndex, (_, degraded) -> degraded.pause(1_500_000_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "600: the heartbeats exceed the MTU, so the host is removed and two voters remain",
+      withExceptions = AssertionFailedError.class)
+  void hostWithSmallMtuAndHundredsOfPartitionsKeepsItsVote() {
+    try (CounterCluster grid =
+        new CounterCluster(1, 3, builder -> builder.setPartitionCount(300))) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedHost degraded = grid.cluster.getHosts().getLast();
+
+      degradeLinks(grid, LinkFault.SMALL_MTU, packet -> packet.crossesBoundaryOf(degraded));
+      grid.cluster.runFor(Duration.ofSeconds(6));
+
+      ClusterStatus status = grid.cluster.getProcesses().getFirst().getClusterStatus();
+      assertEquals(3, status.members().stream().filter(MemberInfo::isVoter).count());
+    }
   }
 
   @ParameterizedTest

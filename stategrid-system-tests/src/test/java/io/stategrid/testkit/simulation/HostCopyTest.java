@@ -331,8 +331,6 @@ class HostCopyTest {
       assertNotEquals(writer, getWriter());
       assertTrue(writer.getNode().getHostCopy().isStandby());
       assertEquals(writers, listWriters(host));
-      // Siblings wait for a relay whose lateness recurs, until its timeout has decayed.
-      grid.cluster.runFor(Duration.ofSeconds(count == 1 ? 20 : 0));
     }
   }
 

@@ -3,6 +3,7 @@ package io.stategrid.testkit.simulation;
 import static io.stategrid.testkit.simulation.CounterCluster.TIMEOUT;
 import static io.stategrid.testkit.simulation.CounterCluster.getStatistic;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -354,6 +355,26 @@ class RowMemoryTest {
                     + " threw io.stategrid.GridException: rows take 1.5MiB of max_row_memory=1MiB,"
                     + " so this member stops"),
         failure.getMessage());
+  }
+
+  @Test
+  void writerWithoutReplicasPassesSharedCopyToSiblingInsteadOfFailing() {
+    startHosts(3, 100 * MIB);
+    SimulatedProcess writer = cluster.getHosts().getFirst().addProcess();
+    limitsByProcess.put(writer, MIB);
+    ownershipByProcess.put(writer, false);
+    cluster.startAll();
+    cluster.runUntil(() -> writer.getNode().getHostCopy().isHostWriter(), TIMEOUT);
+
+    for (int key = 0; key < 400; key++) {
+      assertEquals(Outcome.APPLIED, put(COPIED, key, ROW_LENGTH).outcome());
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    assertFalse(writer.getNode().getHostCopy().isHostWriter());
+    for (long key = 0; key < 400; key++) {
+      assertEquals(ReadStatus.PRESENT, writer.getClient().read(key, COPIED.newRow().setKey(key)));
+    }
   }
 
   @Test

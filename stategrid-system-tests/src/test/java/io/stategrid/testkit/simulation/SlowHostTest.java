@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,40 @@ class SlowHostTest {
 
         assertTrue(latencyNs < MAX_LATENCY_NS, "seed=" + seed + " latencyNs=" + latencyNs);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "601: stalls need 2 s for a verdict, and the host's primaries fall behind until then",
+      withExceptions = AssertionFailedError.class)
+  void stallingPrimaryOfLongRowsDelaysOthersByUnderHalfASecond() {
+    try (CounterCluster grid = startCluster()) {
+      grid.getPrimary().setCycleDelayNs(50_000_000);
+
+      long latencyNs = measureMaxLatencyOfLongRowsNs(grid);
+
+      assertTrue(latencyNs < MAX_LATENCY_NS, "latencyNs=" + latencyNs);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "601: the successor fetches uncommitted entries over the lossy link for up to 500 ms",
+      withExceptions = AssertionFailedError.class)
+  void linkThatLosesLongPacketsDelaysOthersByUnderHalfASecond() {
+    try (CounterCluster grid = startCluster()) {
+      SimulatedHost slow = grid.getPrimary().getHost();
+      SimulatedNetwork network = grid.cluster.getNetwork();
+      // The old primary's fence reply arrives before the other backup's.
+      network.delayPackets(
+          packet -> packet.isRemote() && !packet.crossesBoundaryOf(slow), 3_000_000);
+      network.dropPackets(packet ->
+          packet.isRemote() && packet.source().getHost().equals(slow) && packet.length() > 1_500);
+
+      long latencyNs = measureMaxLatencyOfLongRowsNs(grid);
+
+      assertTrue(latencyNs < MAX_LATENCY_NS, "latencyNs=" + latencyNs);
     }
   }
 
@@ -307,17 +342,33 @@ class SlowHostTest {
 
   /** Submits 1,000 writes a second for 2 s, all of which must apply. */
   private static long measureMaxLatencyNs(CounterCluster grid, List<SimulatedProcess> callers) {
+    return measureMaxLatencyNs(grid, callers, 2_000, index -> index % 97, 100);
+  }
+
+  /** Submits 1,000 writes of up to 9 KB in 1 s to the counter's primary, from all other hosts. */
+  private static long measureMaxLatencyOfLongRowsNs(CounterCluster grid) {
+    List<SimulatedProcess> callers = new ArrayList<>(grid.cluster.getProcesses());
+    callers.remove(grid.getPrimary());
+    return measureMaxLatencyNs(grid, callers, 1_000, _ -> CounterCluster.KEY, 3_000);
+  }
+
+  private static long measureMaxLatencyNs(
+      CounterCluster grid,
+      List<SimulatedProcess> callers,
+      int writeCount,
+      IntToLongFunction routingKeyByIndex,
+      int repeatCount) {
     Scheduler scheduler = grid.cluster.getScheduler();
     List<CompletableFuture<Long>> latenciesNs = new ArrayList<>();
-    for (int index = 0; index < 2_000; index++) {
+    for (int index = 0; index < writeCount; index++) {
       Row<CounterCluster.Counter> row = CounterCluster.newRow();
-      row.set(new CounterCluster.Counter(index, Long.toString(index).repeat(100)));
+      row.set(new CounterCluster.Counter(index, Long.toString(index).repeat(repeatCount)));
       long startNs = scheduler.getNowNs();
       latenciesNs.add(
           callers
               .get(index % callers.size())
               .getClient()
-              .writeAsync(index % 97, row)
+              .writeAsync(routingKeyByIndex.applyAsLong(index), row)
               .thenApply(result -> {
                 assertEquals(Outcome.APPLIED, result.outcome());
                 return scheduler.getNowNs() - startNs;

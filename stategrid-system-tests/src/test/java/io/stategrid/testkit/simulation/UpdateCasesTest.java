@@ -153,27 +153,33 @@ class UpdateCasesTest {
 
   /**
    * Kills the old or the new primary after each successive millisecond of a partition move. The new
-   * one is a backup, or a sibling process that must first load a snapshot.
+   * one is a backup, or a sibling process that must first load a snapshot. A backup is the primary
+   * during that load, so that move has two handoffs.
    */
   @ParameterizedTest
-  @CsvSource({"true,false", "false,false", "true,true", "false,true"})
-  void crashAtAnyStepOfPartitionMoveLosesNothing(boolean isSourceKilled, boolean hasSibling) {
+  @CsvSource({
+    "true,false,false", "false,false,false",
+    "true,true,false", "false,true,false",
+    "true,true,true", "false,true,true"
+  })
+  void crashAtAnyStepOfPartitionMoveLosesNothing(
+      boolean isSourceKilled, boolean hasSibling, boolean isSiblingDestination) {
     long startTimeNs;
     long endTimeNs;
     int destinationIndex;
     try (CounterCluster grid = new CounterCluster(4)) {
       SimulatedProcess source = beginMove(grid, hasSibling, new ArrayList<>());
       startTimeNs = grid.cluster.getScheduler().getNowNs();
-      // A backup is the primary for a short time before the sibling is.
       grid.cluster.runUntil(
           () ->
               grid.getPartition().isActive()
                   && !grid.getPrimary().equals(source)
-                  && (!hasSibling || grid.getPrimary().getHost().equals(source.getHost())),
+                  && (!isSiblingDestination
+                      || grid.getPrimary().getHost().equals(source.getHost())),
           TIMEOUT);
       endTimeNs = grid.cluster.getScheduler().getNowNs();
       destinationIndex = grid.cluster.getProcesses().indexOf(grid.getPrimary());
-      assertEquals(hasSibling, grid.getPrimary().getHost().equals(source.getHost()));
+      assertEquals(isSiblingDestination, grid.getPrimary().getHost().equals(source.getHost()));
     }
     // The move itself takes the last few ticks; before them, the coordinator only waits.
     for (long timeNs = Math.max(startTimeNs, endTimeNs - 40_000_000);

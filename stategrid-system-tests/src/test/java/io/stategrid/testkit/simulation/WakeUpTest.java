@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The agents run on events. The tick is 10 ms and a member without a role sleeps for longer, so one
@@ -85,11 +86,14 @@ class WakeUpTest {
     }
   }
 
-  @Test
-  void idleClusterWithLongTickDoesNotWakeForEachHeartbeat() {
+  @ParameterizedTest
+  @ValueSource(strings = {"25ms", "adaptive"})
+  void idleClusterWithLongTickDoesNotWakeForEachHeartbeat(String releaseDelay) {
     try (CounterCluster grid =
         new CounterCluster(
-            1, 3, config -> config.set("tick_interval", "5ms").set("release_delay", "25ms"))) {
+            1,
+            3,
+            config -> config.set("tick_interval", "5ms").set("release_delay", releaseDelay))) {
       grid.addVoterProcesses();
       grid.cluster.runFor(Duration.ofSeconds(3));
       List<SimulatedProcess> processes = grid.cluster.getProcesses();

@@ -20,5 +20,5 @@
   The update load had the same fault: a duplicate waited for the next fill, even across a long phase without any. It is now omitted after 30 s.
 - **After the fix:** The same 96 s scenario has no violation, and 151 fills that were repeated after more than 80 s were answered as duplicates.
 - **Second fault:** With the drain and reconciliation timeouts shortened, three overloaded runs had no `duplicated`, but 136 to 200 `capacity_leaked`. The final pass skipped its own
-  process's gateway, even if that had not closed. Now it does not, and the three runs have no violation. No test covers this, because it needs a timeout of 30 s to pass.
+  process's gateway, even if that had not closed. Now it does not, and the three runs have no violation. `OrderLoadTest` covers it.
 - **Test:** `ExecutionRetentionTest`, `GeneratorTest.sendsNoDuplicateFillAfterLongPhaseWithoutFills`.

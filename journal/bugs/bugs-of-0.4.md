@@ -213,6 +213,9 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 521 | [A gateway saw no lag while its backlog was in its socket](bug-521-backlog-in-socket.md) |
 | 522, 523 | [A long statement suspended the session's other books](bug-522-long-statement-suspends-other-books.md) |
 | 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
+| 600 | [A host with a wrong MTU is removed, because its heartbeats are too long](bug-600-long-heartbeats-exceed-mtu.md) |
+| 601 | [A slow host delays the others' updates for over 500 ms](bug-601-slow-host-exceeds-bound.md) |
+| O134 to O154 | [The tests that release 0.4 had loosened](loosened-tests-of-0.4.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |

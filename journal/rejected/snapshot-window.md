@@ -1,4 +1,4 @@
-**Superseded** by [a later design](../decisions/snapshot-window.md). The code is in commit `75b97e03`. `DegradedHostTest.degradedHostOfThreeRegainsItsVoteAfterPause` fails for `SMALL_MTU` even with only its change of the checkpoint's pacing, so the shipped code may have a timing-dependent outage. The cause is untraced.
+**Superseded** by [a later design](../decisions/snapshot-window.md). The code is in commit `75b97e03`. `DegradedHostTest.degradedHostOfThreeRegainsItsVoteAfterPause` fails for `SMALL_MTU` even with only its change of the checkpoint's pacing, which was later traced to [bug 600](../bugs/bug-600-long-heartbeats-exceed-mtu.md).
 
 # A window for snapshots (not merged)
 

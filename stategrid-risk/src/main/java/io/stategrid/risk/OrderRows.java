@@ -41,8 +41,8 @@ final class OrderRows {
   }
 
   /**
-   * Lets an update of a granted order apply at a full row memory. No order is granted then, so these
-   * updates end, unlike those of other systems' orders.
+   * Lets an update of a granted order apply at a full row memory. No order is granted then, so
+   * these updates end, unlike those of other systems' orders.
    */
   static void exemptIfGranted(ProcessorContext context, Row<OrderState> order) {
     if (order.getBoolean(RESERVED)) {

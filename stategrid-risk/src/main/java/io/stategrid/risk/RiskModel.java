@@ -110,11 +110,12 @@ public final class RiskModel {
    */
   public static final Processor<SuspensionArguments, RiskResult> SET_SUSPENDED =
       Processor.of(
-          "risk.set_suspended",
-          1,
-          SuspensionArguments.class,
-          RiskResult.class,
-          BookSuspension::setSuspended).withoutMemoryLimit();
+              "risk.set_suspended",
+              1,
+              SuspensionArguments.class,
+              RiskResult.class,
+              BookSuspension::setSuspended)
+          .withoutMemoryLimit();
 
   /** Sets the age at which the marks of a book become invalid. */
   public static final Processor<MarkAgeArguments, RiskResult> SET_MAX_MARK_AGE =

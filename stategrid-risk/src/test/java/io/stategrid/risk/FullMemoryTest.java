@@ -73,7 +73,10 @@ class FullMemoryTest {
   @Test
   void booksTradesOfGrantedOrdersOnlyAndSuspendsBookAtLimit() {
     Reconciler reconciler = new Reconciler(grid, MODEL, "venue");
-    reconciler.applyStatement(BOOK, reconciler.beginStatement(BOOK), new Statement(System.currentTimeMillis(), List.of(), List.of()));
+    reconciler.applyStatement(
+        BOOK,
+        reconciler.beginStatement(BOOK),
+        new Statement(System.currentTimeMillis(), List.of(), List.of()));
     for (String orderId : List.of("own", "venue/own")) {
       assertEquals(
           RiskStatus.APPLIED,
@@ -96,7 +99,8 @@ class FullMemoryTest {
     assertEquals(5, grid.get(Position.TABLE, BOOK, INSTRUMENT).getValueOrThrow().quantity());
     assertEquals(
         Outcome.APPLIED,
-        grid.update(RiskModel.SET_SUSPENDED, BOOK, new SuspensionArguments("other", true)).outcome());
+        grid.update(RiskModel.SET_SUSPENDED, BOOK, new SuspensionArguments("other", true))
+            .outcome());
   }
 
   private Outcome bookTrade(

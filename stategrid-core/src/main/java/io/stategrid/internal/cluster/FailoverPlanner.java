@@ -399,11 +399,16 @@ final class FailoverPlanner {
       boolean acceptLoss) {
     int minReplicaCount = state.requiredBackups() + 1;
     if (replicas.size() < minReplicaCount) {
+      // Two spares that the primary cannot reach would otherwise replace each other without end.
+      boolean keepsPrimary =
+          !replicas.isEmpty() && replicas.getFirst().toReplicaId().equals(newest.primary());
       for (long nodeId : getSpareNodeIds(partitionId, assignment)) {
         Member member = keepIfUsable(state.findMemberByNodeId(nodeId));
         if (member != null
             && member.state() == MemberState.UP
-            && !excluded.contains(member.toReplicaId())) {
+            && !excluded.contains(member.toReplicaId())
+            && !(keepsPrimary
+                && reports.findUnreachable(partitionId, newest, member.toReplicaId()) != null)) {
           ReplicaSet.addOnNewHost(replicas, member, minReplicaCount);
         }
       }

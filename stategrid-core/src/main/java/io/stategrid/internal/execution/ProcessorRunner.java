@@ -299,7 +299,8 @@ public final class ProcessorRunner {
   /** Returns whether the call of {@code processorId} that has just run may exceed the limit. */
   public boolean ignoresMemoryLimit(int processorId) {
     Registration<?, ?> registration = registrationsById.get(processorId);
-    return registration != null && (registration.processor.ignoresMemoryLimit() || invocation.ignoresMemoryLimit());
+    return registration != null
+        && (registration.processor.ignoresMemoryLimit() || invocation.ignoresMemoryLimit());
   }
 
   public CallWatchdog getWatchdog() {

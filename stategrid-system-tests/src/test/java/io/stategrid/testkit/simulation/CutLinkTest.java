@@ -69,6 +69,45 @@ class CutLinkTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5, 0, 1", "5, 0, 2", "5, 1, 1", "5, 1, 2", "6, 0, 1", "6, 1, 2", "6, 2, 1"})
+  void partitionRecoversAlthoughPrimaryReachesNeitherBackupNorSpare(
+      int hostCount, int spareIndex, int stoppedIndex) {
+    try (CounterCluster wide = new CounterCluster(hostCount)) {
+      List<SimulatedProcess> replicas = wide.getReplicas();
+      SimulatedProcess spare = wide.getNonReplicas().get(spareIndex);
+      SimulatedProcess cutBackup = replicas.get(3 - stoppedIndex);
+      wide.assertIncrementReturns(spare, 1);
+      cutLinkBetween(wide, List.of(replicas.getFirst(), cutBackup));
+      cutLinkBetween(wide, List.of(replicas.getFirst(), spare));
+      wide.cluster.runFor(Duration.ofMillis(300));
+
+      replicas.get(stoppedIndex).kill();
+
+      var future = wide.submit(spare, CounterCluster.Ending.RETURN);
+      wide.cluster.runUntil(future::isDone, Duration.ofSeconds(2));
+      wide.assertAppliedInOrder(List.of(future), 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 300, 500})
+  void partitionRecoversAlthoughPrimaryLosesItsBackupsInTurn(int intervalMs) {
+    try (CounterCluster wide = new CounterCluster(5)) {
+      List<SimulatedProcess> replicas = wide.getReplicas();
+      SimulatedProcess caller = wide.getNonReplicas().getFirst();
+      wide.assertIncrementReturns(caller, 1);
+      cutLinkBetween(wide, replicas.subList(0, 2));
+      wide.cluster.runFor(Duration.ofMillis(intervalMs));
+
+      cutLinkBetween(wide, List.of(replicas.getFirst(), replicas.getLast()));
+
+      var future = wide.submit(caller, CounterCluster.Ending.RETURN);
+      wide.cluster.runUntil(future::isDone, Duration.ofSeconds(2));
+      wide.assertAppliedInOrder(List.of(future), 2);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void leaveCompletesAlthoughLinkBetweenTwoOfThreeOtherHostsIsCut(int leaverIndex) {
     try (CounterCluster small =

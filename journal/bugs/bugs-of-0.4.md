@@ -176,6 +176,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 480 | [A round trip of 200 ms stopped every update](bug-480-lease-below-round-trip.md) |
 | 481 | [The runner called a run clean in which nothing was acknowledged](bug-481-runner-hides-outages.md) |
 | 500 | [With a short `update_timeout`, one overload never ended](bug-500-backlog-limit-below-round-trip.md) |
+| 501 | [A primary alternated between two backups that it could not reach](bug-501-unreachable-spares-alternate.md) |
 | 540 | [Release 0.4 opened the data of 0.5, and booked a resent fill twice](bug-540-previous-release-opens-later-data.md) |
 | 526, 527 | [A spread's summary freed legs that were not booked](bug-526-corrected-summary-frees-legs.md) |
 | 541 | [An import subtracted a bust without a time twice](bug-541-untimed-bust-subtracted-twice.md) |
@@ -231,3 +232,4 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [A summary stayed reserved if its legs had preceded its order](bug-summary-after-its-legs-stays-reserved.md) |
 |  | [Second reading of the tests that changed for 0.5](second-reading-of-0.5-tests.md) |
 |  | [Second reading of the tests that changed with the speed work](second-reading-of-speed-tests.md) |
+|  | [Leads from testing the core](leads-of-core-testing.md) |

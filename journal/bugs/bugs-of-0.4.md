@@ -232,4 +232,5 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [A summary stayed reserved if its legs had preceded its order](bug-summary-after-its-legs-stays-reserved.md) |
 |  | [Second reading of the tests that changed for 0.5](second-reading-of-0.5-tests.md) |
 |  | [Second reading of the tests that changed with the speed work](second-reading-of-speed-tests.md) |
+|  | [Second reading of the tests that changed after the speed work](second-reading-of-late-0.5-tests.md) |
 |  | [Leads from testing the core](leads-of-core-testing.md) |

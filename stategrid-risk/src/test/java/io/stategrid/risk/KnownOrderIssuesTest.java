@@ -10,6 +10,7 @@ import io.stategrid.Grid;
 import io.stategrid.Processor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,7 @@ class KnownOrderIssuesTest {
   void allowanceOfDeadHolderIsReleased() {
     holder.close();
     cluster.advanceTime(Duration.ofHours(1));
-    assertEquals(List.of(), new AllowanceControls(grid).listAllowances(1));
+    assertEquals(Map.of(), new AllowanceControls(grid).listAllowances(1));
   }
 
   @Test

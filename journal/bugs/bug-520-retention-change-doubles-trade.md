@@ -1,6 +1,6 @@
 # Bug 520: after a change of the retention, a statement booked an expired trade again
 
-**Found by** independent, model-run testing, and by following a lead about `set-retention` and the windows of execution ids.
+**Found by** independent, model-run testing, and by following a lead about `set-retention` and the windows of execution ids. It covers 551 (a shortening), 553 (a lengthening by a restart), and 525 and 547 (a reused id).
 
 **How it showed.** A gateway had booked a sale of 100. `set-retention` changed 7 days to 10 s, the trade's row expired, and the next statement doubled the position and resumed the book.
 Lengthening the retention after the expiry did the same. Separately, a fill's id outlived a shortened retention by up to 2.3 hours, so a new fill with that id was a duplicate.
@@ -23,7 +23,7 @@ My first `getMinExpiredAgeMs` took the history's first point at or after the exp
 
 **Remains.** A retention that is shortened and lengthened while no source runs, followed by a restore. Ids from before a shortening share their window's expiry, as [the manual](../../docs/guide/catalog.md) says.
 
-**On real processes.** With a gateway and three members, the position stayed right after a shortening, a lengthening with a restart, and both in sequence. A reused id was booked 25 s after a shortening to 10 s.
+**On real processes.** With a gateway and three members, the position stayed right after a shortening, a lengthening with a restart, and both in sequence. A reused id was booked 25 s after a shortening to 10 s. The scripts of all five numbers pass.
 
 **Tests.** `TradeExpiryTest`; in `ExecutionIdRetentionTest`, `idsFollowRetentionThatOperatorHasShortened` and `processorLearnsAgeOfTradesThatEarlierRetentionHasExpired`.
 `StatementTest.statementStartsAtCursorWhileTradesAreRetained` took a member's longer retention for proof that expired trades exist. It now sets each retention before the time passes.

@@ -72,7 +72,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 261 | [A common systemd filter killed a member](bug-261-seccomp-filter.md) |
 | 262 | [Execution ids fill the row memory within a trading day](bug-262-execution-ids-fill-memory.md) |
 | 440, 471 | [An import failed after 16,000 fills since its cutoff](bug-440-import-after-many-fills.md) |
-| 520 | [After a change of the retention, a statement booked an expired trade again](bug-520-retention-change-doubles-trade.md) |
+| 520, 525, 547, 551, 553 | [After a change of the retention, a statement booked an expired trade again](bug-520-retention-change-doubles-trade.md) |
+| 528 | [A disconnection reached the last of many books seconds late](bug-528-suspension-reaches-last-book-late.md) |
 | 550 | [The first statement after the upgrade halted a book for a bust that 0.4 had booked](bug-550-upgrade-halts-corrected-bust.md) |
 | 590 | [A member without a copy of the positions reserved before the upgrade's count](bug-590-order-before-upgrade-count.md) |
 | 591 | [Pending drop copies blocked the renewals of a book with many sources](bug-591-copies-exceed-row-limit.md) |

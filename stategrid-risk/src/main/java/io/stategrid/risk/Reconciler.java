@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import java.util.concurrent.Semaphore;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
@@ -385,11 +386,21 @@ public final class Reconciler {
     return new SourceStep(kind, source, writerId, 0, 0, "");
   }
 
+  /**
+   * Any answer admits the next step, so an unavailable partition delays no other. A book grants
+   * orders until its suspension arrives, so only the grid's back pressure delays that.
+   */
   private Map<Long, SourceState> applySteps(Collection<Long> books, Kind kind) {
-    List<Long> bookList = List.copyOf(books);
-    Iterator<SourceState> states = applyAll(bookList, book -> submitStep(book, kind)).iterator();
+    Semaphore permits = new Semaphore(kind == Kind.SUSPEND ? Integer.MAX_VALUE : MAX_IN_FLIGHT);
+    Map<Long, CompletableFuture<UpdateResult<SourceState>>> futuresByBook = new LinkedHashMap<>();
+    for (long book : List.copyOf(books)) {
+      permits.acquireUninterruptibly();
+      futuresByBook.put(book, submitStep(book, kind).whenComplete((_, _) -> permits.release()));
+    }
+    futuresByBook.values().forEach(CompletableFuture::join);
     Map<Long, SourceState> statesByBook = new LinkedHashMap<>();
-    bookList.forEach(book -> statesByBook.put(book, states.next()));
+    futuresByBook.forEach(
+        (book, future) -> statesByBook.put(book, future.join().getValueOrThrow()));
     return statesByBook;
   }
 

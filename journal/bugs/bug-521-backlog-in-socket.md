@@ -20,3 +20,4 @@ These three were compared by reasoning only.
 **Cost.** One `ioctl` for each read of the socket, and 20 a second. The channel is a protected field of MINA's session, which is read through a `VarHandle`; an upgrade of MINA that renames it fails at the gateway's start.
 
 **Test.** `SocketBacklogTest`, `LagMonitorTest.backlogOfSocketStopsEveryBookWithin300MsUntilItsLastMessageIsRead`. On real processes, the same case now has 2 grants, the last 0.22 s after the fill, and then 262 refusals until the fill is booked (one run).
+A statement reply of 100,000 trades had hidden a fill in the same way without any fault; the book now refuses after two probes, 0.1 s apart.

@@ -17,8 +17,9 @@ Neither change lets a book grant more: it refuses every order while the notice s
 | Let any notice extend the lease | The first notice after a pause would end the refusal that the member's failure causes. Not built. |
 | Let live reports pass between batches of books | Each batch would start and end a lag of every book, and the checks across books would need one reading of the entries. Not built. |
 | Apply 128 books at a time instead of 16 | The 3,000 books resume after 10 s instead of 40 s. But a longer statement still outlasts the lease, and 32,768 updates could be in flight. Not kept. |
+| Apply up to 256 books at a time, weighted by their rows, with the former bound of 4,096 updates in flight | Kept beside the fixes. The 3,000 books resume after 7 s instead of 40 s, and 10,000 with the default delay after 10 s (one run each). |
 
 **Cost.** One update for each lagging book every 5 s. The session's books still refuse orders until the whole statement is applied, if a report arrives meanwhile.
 
 **Test.** `StatementTest.repeatedNoticeOfLagExtendsLease`, `noOtherNoticeExtendsLease`, `LagMonitorTest.repeatsNoticeWellWithinLease`, `PendingCopiesTest.copyDuringLagOfOtherSourceIsOverdueOnlyAfterIt`.
-On real processes on four shared cores, all 3,000 books resume after 40 s, and the two books after about 15 s, each with one statement (one run each).
+On real processes on four shared cores, with the two fixes alone, all 3,000 books resume after 40 s, and the two books after about 15 s, each with one statement (one run each).

@@ -214,6 +214,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | O54 | [The HTTP reader served every local user of a cluster with a secret](bug-o54-http-without-token.md) |
 | 521 | [A gateway saw no lag while its backlog was in its socket](bug-521-backlog-in-socket.md) |
 | 522, 523 | [A long statement suspended the session's other books](bug-522-long-statement-suspends-other-books.md) |
+| 524 | [A cancellation was confirmed on a connection without a Logon](bug-524-cancellation-without-logon.md) |
 | 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
 | 600 | [A host with a wrong MTU is removed, because its heartbeats are too long](bug-600-long-heartbeats-exceed-mtu.md) |
 | 601 | [A slow host delays the others' updates for over 500 ms](bug-601-slow-host-exceeds-bound.md) |

@@ -29,6 +29,7 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   private final AtomicInteger callbackCount = new AtomicInteger();
   private final AtomicInteger disconnectionCount = new AtomicInteger();
   private volatile @Nullable Session session;
+  private volatile @Nullable IoSession logonConnection;
   private volatile int lastNumber;
   private volatile long arrivalTimeNs = System.nanoTime();
   private volatile long callbackStartNs;
@@ -66,6 +67,9 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   public void messageReceived(NextFilter next, IoSession connection, Object message) {
     arrivalTimeNs = System.nanoTime();
     if (message instanceof String text) {
+      if (MessageUtils.isLogon(text)) {
+        logonConnection = connection;
+      }
       recordArrival(text);
     }
     next.messageReceived(connection, message);
@@ -113,6 +117,15 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   @Override
   public boolean isLoggedOn() {
     return getSession().isLoggedOn() && !getSession().isLogoutSent();
+  }
+
+  /**
+   * Returns whether a request would be sent on the connection that has logged on. QuickFIX/J counts
+   * as logged on until it has processed all of a closed connection's messages, but reconnects.
+   */
+  boolean canSendRequest() {
+    IoSession connection = logonConnection;
+    return isLoggedOn() && connection != null && connection.isConnected();
   }
 
   boolean isWithinSchedule() {

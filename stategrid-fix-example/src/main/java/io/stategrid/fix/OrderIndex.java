@@ -108,6 +108,10 @@ final class OrderIndex {
     return order == null ? null : order.clientOrderId();
   }
 
+  synchronized int countOrders(long book) {
+    return getOrders(book).size();
+  }
+
   synchronized boolean isOpen(TrackedOrder order) {
     return getOrders(order.book()).containsKey(order.rowKey());
   }

@@ -171,7 +171,7 @@ final class OrderSender implements AutoCloseable {
     long quantity = original.totalQuantity() * (original.isBuy() ? 1 : -1);
     Order terms = new Order(requestId, original.book(), original.instrument(), quantity, 0);
     Message request = FixMessages.createCancellation(originalId, terms, risk.getNames()::formatId);
-    return session.isLoggedOn() && (session.sendMessage(request) || failRequest(terms))
+    return session.canSendRequest() && (session.sendMessage(request) || failRequest(terms))
         ? RiskStatus.APPLIED
         : RiskStatus.UNRECONCILED;
   }
@@ -245,7 +245,7 @@ final class OrderSender implements AutoCloseable {
   }
 
   private boolean isReconciled(long book, long generation) {
-    return session.isLoggedOn()
+    return session.canSendRequest()
         && books.isResumed(book, generation)
         && !lags.hasNotice(book)
         && risk.checkBook(book) != RiskStatus.UNRECONCILED;
@@ -266,7 +266,7 @@ final class OrderSender implements AutoCloseable {
   private boolean sendRequest(
       Order order, Message request, long generation, Runnable beforeSending) {
     synchronized (session.requestLock) {
-      if (!session.isLoggedOn() || !books.isResumed(order.book(), generation)) {
+      if (!session.canSendRequest() || !books.isResumed(order.book(), generation)) {
         return false;
       }
       beforeSending.run();
@@ -281,7 +281,7 @@ final class OrderSender implements AutoCloseable {
   private boolean failRequest(Order order) {
     String cause = "cannot store or send ClOrdID=" + order.clientOrderId();
     books.suspendBooks(Set.of(order.book()), cause);
-    if (session.isLoggedOn()) {
+    if (session.canSendRequest()) {
       throw new UncheckedIOException(new IOException(cause + "; see the session's event log"));
     }
     return false;

@@ -2,6 +2,7 @@ package io.stategrid.fix;
 
 import io.stategrid.GridException;
 import io.stategrid.risk.OrderReport;
+import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.SourceState;
 import io.stategrid.risk.Statement;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -28,6 +30,12 @@ import quickfix.field.TransactTime;
 final class StatementApplier {
   private static final System.Logger LOGGER = System.getLogger(StatementApplier.class.getName());
   private static final int MAX_CONCURRENT_BOOK_COUNT = 16;
+
+  /** The most updates that the {@link Reconciler} has in flight for one book's statement. */
+  private static final int MAX_BOOK_UPDATE_COUNT = 256;
+
+  /** A statement without entries counts as this many updates, so 256 of them run at once. */
+  private static final int MIN_BOOK_UPDATE_COUNT = 16;
 
   /** One book's entries. */
   private static final class BookStatement {
@@ -154,16 +162,14 @@ final class StatementApplier {
       });
       // A suspension that the grid has missed must still invalidate the statement.
       books.writeSuspensions();
-      forEachBook(
-          parts.keySet(),
-          book -> {
-            BookStatement part = Objects.requireNonNull(parts.get(book));
+      forEachPart(
+          parts,
+          (book, part) ->
             applyPart(
                 book,
                 Objects.requireNonNull(generations.get(book)),
                 Objects.requireNonNull(begunStates.get(book)),
-                new Statement(cursorMs, List.copyOf(part.ordersByKey.values()), part.executions));
-          });
+                new Statement(cursorMs, List.copyOf(part.ordersByKey.values()), part.executions)));
       // A stale statement releases nothing, so the index may have two orders with one id.
       parts.forEach((book, part) -> orders.preferOrders(book, part.ordersByKey.keySet()));
     }
@@ -313,12 +319,36 @@ final class StatementApplier {
     orders.replaceOrders(book, risk.getReconciler().listOpenOrders(book));
   }
 
+  /** Runs more small parts at once than large ones, with the same bound on updates in flight. */
+  private void forEachPart(Map<Long, BookStatement> parts, BiConsumer<Long, BookStatement> action) {
+    int maxUpdateCount = MAX_CONCURRENT_BOOK_COUNT * MAX_BOOK_UPDATE_COUNT;
+    Semaphore permits = new Semaphore(maxUpdateCount, true);
+    forEachBook(
+        parts.keySet(),
+        maxUpdateCount / MIN_BOOK_UPDATE_COUNT,
+        book -> {
+          BookStatement part = Objects.requireNonNull(parts.get(book));
+          int rowCount = part.ordersByKey.size() + part.executions.size() + orders.countOrders(book);
+          int updateCount = Math.clamp(rowCount, MIN_BOOK_UPDATE_COUNT, MAX_BOOK_UPDATE_COUNT);
+          permits.acquireUninterruptibly(updateCount);
+          try {
+            action.accept(book, part);
+          } finally {
+            permits.release(updateCount);
+          }
+        });
+  }
+
   /** Overlaps the books' update latencies. */
   static void forEachBook(Set<Long> selectedBooks, Consumer<Long> action) {
+    forEachBook(selectedBooks, MAX_CONCURRENT_BOOK_COUNT, action);
+  }
+
+  private static void forEachBook(Set<Long> selectedBooks, int maxConcurrency, Consumer<Long> action) {
     selectedBooks.stream()
         .gather(
             Gatherers.mapConcurrent(
-                MAX_CONCURRENT_BOOK_COUNT,
+                maxConcurrency,
                 book -> {
                   action.accept(book);
                   return book;

@@ -116,6 +116,45 @@ class GatewayPipelineTest extends VenueModelFixture {
   }
 
   @Test
+  void refusesCancellationAfterDisconnectionWhileReportWaitsForGrid() throws Exception {
+    disconnectWhileReportWaits();
+    try {
+      assertEquals(RiskStatus.UNRECONCILED, gateway.cancelOrder("a", "b"));
+    } finally {
+      releaseUpdates();
+    }
+    assertTrading(1, 99);
+    assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "c"));
+    session.awaitProcessing();
+    assertEquals(1, countMessages("F"));
+  }
+
+  @Test
+  @ExpectedToFail("QuickFIX/J logs on again only once its thread has saved the earlier reports.")
+  void logsOnAgainWhileReportWaitsForGrid() throws Exception {
+    disconnectWhileReportWaits();
+    try {
+      Thread.sleep(3000); // Several times ReconnectInterval
+      assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
+    } finally {
+      releaseUpdates();
+    }
+  }
+
+  /** Returns once the gateway has opened another connection. */
+  private void disconnectWhileReportWaits() throws Exception {
+    startGateway(createHoldingMember());
+    ModelOrder order = placeOrder("a", 100);
+    heldProcessor = REPORT_PROCESSOR;
+    model.fillOrder(order, 1, "");
+    session.sendMessage("0", ""); // A heartbeat waits for the earlier reports.
+    waitUntil(() -> heldUpdates.size() == 1);
+    int connectionCount = session.connectionCount;
+    session.closeConnection();
+    waitUntil(() -> session.connectionCount > connectionCount);
+  }
+
+  @Test
   void inputLineOfCancellationOvertakesWaitingOrder() throws Exception {
     CompletableFuture<Void> gridReturn = new CompletableFuture<>();
     UpdateInterceptor interceptor =

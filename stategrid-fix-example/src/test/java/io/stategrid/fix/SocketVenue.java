@@ -40,6 +40,7 @@ final class SocketVenue implements AutoCloseable {
   volatile boolean isAnsweringLogon = true;
   volatile boolean isResettingAtLogon;
   volatile int logonRequestCount;
+  volatile int connectionCount;
   volatile String numberFormat = "%d";
   volatile Duration sendingDelay = Duration.ZERO;
   volatile Runnable logonHandler = () -> {};
@@ -248,6 +249,7 @@ final class SocketVenue implements AutoCloseable {
         if (isAccepting) {
           socket.setTcpNoDelay(true);
           connection = socket;
+          connectionCount++;
           readMessages(socket);
         }
       } catch (IOException _) {

@@ -12,11 +12,15 @@ A message had arrived just before the pause, and was still unread at the next po
 That refusal is [the documented behaviour](../decisions/source-liveness.md), and it is needed: the gateway cannot know what an unread message or its socket holds.
 Ending the notice at the next poll instead of after 250 ms would only make the failure rarer, and would lose the bound on the number of notices. So the product is unchanged.
 
+The first replacement of that check took a change of any replica set as the evidence of a member's failure. That was wrong in both directions: one failover excused all later refusals of a test,
+and a gateway process owns no replica, so a pause of that process alone failed `LedgerFaultTest`. The check now asks the book's primary for that member's uptime.
+
 ## Changed tests
 
 | Test | Before | Now | Why it is as strict |
 | --- | --- | --- | --- |
-| `RandomTrading.runSteps`, in `ContractViolationTest`, `LedgerFaultTest` and `ReleaseUpgradeTest` | Each book grants at once after each step. | `BookChecker.assertGranting` accepts only `UNRECONCILED`, only after a new notice of a lag or a change of a replica set, and only if it ends within 15 s. | The venue answers nothing during that wait, so a suspension still fails. The book is then compared with the ledger, and the number of statements is still checked. Under the same pauses, all 33 cases pass. |
+| `RandomTrading.runSteps`, in `ContractViolationTest`, `LedgerFaultTest` and `ReleaseUpgradeTest` | Each book grants at once after each step. | `BookChecker.assertGranting` accepts only `UNRECONCILED`, only after a new notice of a lag or a failure of the gateway's member since the book's last grant, and only if it ends within 15 s. | The venue answers nothing during that wait, so a suspension still fails. The book is then compared with the ledger, and the number of statements is still checked. Under the same pauses, all 33 cases pass. |
 | `GatewaySuspensionTest.refusesOtherProcessBeforeLogonAndAfterClose`, `logoutAtEndTimeSuspendsNothing` | The first reservation is granted. | They wait for the grant. | The book must not be suspended or halted at any attempt, and there must have been only the first statement. |
 | `GatewayPipelineTest.otherProcessesRefuseOnlyOnceUnreadMessageFollowsFillOfReservedOrder` | Waited for a renewal after the held fill, and then 0.5 s. After a pause the gateway skips that renewal, and sends no other. | Waits 1.5 s, and repeats the last renewal itself. | The fill is held at least as long before the grant. A repeated renewal has an old lag number, so it ends no notice. |
 | `GatewayPipelineTest.otherProcessesRefuseBeforeNoticeOfLagArrives`, expected to fail | Passed, and so failed the build, if the end of an earlier notice was among the held updates. | First checks that the book grants. | The later assertions are unchanged. |
+| `HeapExhaustionTest` | Each of 5,000 calls of `trySubmit` succeeds at once. A pause inside a processor caused back pressure. | Polls and tries again, as the API asks. | The same 10,000 updates must each end with a true outcome. Back pressure is not its subject. |

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
-import io.stategrid.PartitionInfo;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -12,7 +11,7 @@ import io.stategrid.risk.OpenOrder;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
-import io.stategrid.risk.SourceLags;
+import io.stategrid.risk.SourceProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,9 +28,14 @@ final class BookChecker {
   /** Is shorter than a lease. */
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Rounding can refuse orders until the second renewal after a member's return. */
+  private static final long UPTIME_TOLERANCE_MS = 2000;
+
   private final Grid grid;
-  private final String source;
-  private final List<Integer> initialEpochs;
+  private final SourceProbe sourceProbe;
+
+  /** The start of each book's last reservation that its limit has decided. */
+  private final Map<Long, Long> grantTimesNs = new HashMap<>();
 
   /** Each book's lag number after the last notice that had ended at a grant. */
   private final Map<Long, Long> endedLagNumbers = new HashMap<>();
@@ -39,9 +43,8 @@ final class BookChecker {
   private int grantCount;
 
   BookChecker(Grid grid, String source) {
-    this.source = source;
     this.grid = grid;
-    initialEpochs = listEpochs();
+    sourceProbe = new SourceProbe(grid, source);
   }
 
   int getGrantCount() {
@@ -75,12 +78,13 @@ final class BookChecker {
     if (!isDecidedByLimit(status)) {
       String refusal = "the refusal of book=" + book.id + " without a fault";
       assertEquals(RiskStatus.UNRECONCILED, status, refusal);
+      long grantTimeNs = grantTimesNs.get(book.id);
       Await.waitUntil("the end of " + refusal, REFUSAL_TIMEOUT, () -> isGranting(book));
       assertTrue(
-          SourceLags.readLagNumber(grid, book.id, source)
+          sourceProbe.readLagNumber(book.id)
                   > endedLagNumbers.getOrDefault(book.id, 0L)
-              || !listEpochs().equals(initialEpochs),
-          refusal + " follows neither a notice of a lag nor a change of a replica set");
+              || hasMemberFailed(book, grantTimeNs),
+          refusal + " follows neither a notice of a lag nor a failure of the gateway's member");
     }
     checkGrantingBook(book);
   }
@@ -147,14 +151,15 @@ final class BookChecker {
   }
 
   private void checkGrantingBook(LedgerBook book) {
-    long lagNumber = SourceLags.readLagNumber(grid, book.id, source);
+    long lagNumber = sourceProbe.readLagNumber(book.id);
     endedLagNumbers.put(book.id, lagNumber - lagNumber % 2);
     grantCount++;
     assertEqualsLedger(book);
   }
 
-  private List<Integer> listEpochs() {
-    return grid.getClusterStatus().partitions().stream().map(PartitionInfo::epoch).toList();
+  private boolean hasMemberFailed(LedgerBook book, long grantTimeNs) {
+    long uptimeMs = sourceProbe.readUptimeMs(book.id);
+    return uptimeMs < (System.nanoTime() - grantTimeNs) / 1_000_000 + UPTIME_TOLERANCE_MS;
   }
 
   private static boolean isDecidedByLimit(RiskStatus status) {
@@ -163,7 +168,11 @@ final class BookChecker {
 
   /** Returns the status of a reservation of 1, and releases it. */
   private RiskStatus probeBook(LedgerBook book) {
+    long startNs = System.nanoTime();
     RiskStatus status = reserveAmount(book, 1);
+    if (isDecidedByLimit(status)) {
+      grantTimesNs.put(book.id, startNs);
+    }
     if (status == RiskStatus.APPLIED) {
       reserveAmount(book, -1);
     }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.stategrid.GridConfig;
 import io.stategrid.cli.Main;
 import io.stategrid.fix.GatewayMain;
-import io.stategrid.risk.RiskModel;
+import io.stategrid.risk.SourceProbe;
 import io.stategrid.testkit.cluster.TestCluster;
 import io.stategrid.testkit.cluster.TestProcesses;
 import java.io.IOException;
@@ -33,7 +33,7 @@ abstract class ClusterFixture {
 
   @BeforeAll
   static void startCluster(@TempDir Path clusterDirectory) {
-    cluster = TestCluster.start(clusterDirectory, 3, new RiskModel()::registerWith);
+    cluster = TestCluster.start(clusterDirectory, 3, SourceProbe::registerWithModel);
   }
 
   @AfterAll

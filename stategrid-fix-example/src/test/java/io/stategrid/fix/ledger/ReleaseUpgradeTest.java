@@ -14,6 +14,7 @@ import io.stategrid.risk.Position;
 import io.stategrid.risk.PositionBatch;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
+import io.stategrid.risk.SourceProbe;
 import io.stategrid.risk.TradeArguments;
 import io.stategrid.testkit.upgrade.ReleasedDirectories;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ class ReleaseUpgradeTest {
         Grid grid =
             cluster
                 .restartMembers(
-                    builder -> new RiskModel().registerWith(builder).setPartitionCount(2))
+                    builder -> SourceProbe.registerWithModel(builder).setPartitionCount(2))
                 .getFirst();
         VenueArchive archive = VenueArchive.readFile(directory);
         Venue venue = restoreVenue(compId, archive);

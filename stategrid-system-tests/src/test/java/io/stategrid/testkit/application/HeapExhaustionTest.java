@@ -53,16 +53,19 @@ final class HeapExhaustionTest {
       fillHeap(1_000_000); // Links the method's calls while the heap is still free.
 
       List<CompletableFuture<UpdateResult<Count>>> futures = new ArrayList<>();
+      List<Outcome> outcomes = new ArrayList<>();
       UpdateSession session = grid.openSession(UPDATE_COUNT);
       Value<Count> amount = ADD.getArgumentSchema().newValue();
       amount.setLong(VALUE, 1);
       for (int i = 0; i < UPDATE_COUNT; i++) {
         futures.add(grid.updateAsync(ADD, 1, new Count(1)));
-        assertTrue(session.trySubmit(ADD, 1, amount, i));
+        // A pause of this JVM looks like a slow processor, and causes back pressure.
+        while (!session.trySubmit(ADD, 1, amount, i)) {
+          session.poll(completion -> outcomes.add(completion.getOutcome()));
+        }
       }
       fillHeap(1_500_000_000);
 
-      List<Outcome> outcomes = new ArrayList<>();
       futures.forEach(future -> outcomes.add(future.join().outcome()));
       waitUntil(() ->
           session.poll(completion -> outcomes.add(completion.getOutcome())) >= 0

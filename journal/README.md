@@ -18,7 +18,7 @@ their time; the [manual](../README.md#manual) describes today's. The [baseline](
 ## Bugs
 
 [The bugs of release 0.4](bugs/bugs-of-0.4.md) have their own index. The [list of earlier bugs](bugs/README.md) has each one's state and test, and links to its cause and fix. See also
-[An independent check of the direct read path and windowed snapshots](bugs/read-path-and-transfer-check.md); [An independent review of replacements, allowances, backup and audit](bugs/replacement-and-restore-review.md); [The removed gateway and risk cases, one by one](bugs/second-reading-of-gateway-tests.md); [The scenario runner repeated fills after their execution ids had expired](bugs/bug-runner-expires-fills-of-orders.md); [The scenario runner listed a book in its desk before the book was loaded](bugs/bug-runner-lists-book-during-load.md); [A closing batch replaced the exception of a failed row write](bugs/bug-batch-hides-failed-write.md); [A partition waits for a moved replica that has left](bugs/bug-moved-replica-leaves.md); [Bugs that the simulation found](bugs/simulation-bugs.md); [Leads on storage, copies and reads](bugs/storage-and-read-leads.md).
+[An independent check of the direct read path and windowed snapshots](bugs/read-path-and-transfer-check.md); [An independent review of replacements, allowances, backup and audit](bugs/replacement-and-restore-review.md); [The removed gateway and risk cases, one by one](bugs/second-reading-of-gateway-tests.md); [The scenario runner repeated fills after their execution ids had expired](bugs/bug-runner-expires-fills-of-orders.md); [The scenario runner listed a book in its desk before the book was loaded](bugs/bug-runner-lists-book-during-load.md); [A closing batch replaced the exception of a failed row write](bugs/bug-batch-hides-failed-write.md); [A partition waited for a moved replica that had left](bugs/bug-moved-replica-leaves.md); [Bugs that the simulation found](bugs/simulation-bugs.md); [Leads on storage, copies and reads](bugs/storage-and-read-leads.md).
 
 ## Models
 

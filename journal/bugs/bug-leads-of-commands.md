@@ -20,4 +20,4 @@ Independent model-run testing listed these without trying them. The verdicts com
 | A run that pauses before its claims overwrites after a later one of another name | It has read and written nothing that counts, so it equals a run that starts later. No order of the starts is visible to the cluster. |
 | An upgraded backup that lacks a round trip of `1d28820` or earlier has the same `executions_checksum` | Confirmed by reading, and not fixed: those releases stored no checksum of their fills, and the ids are in a table that no scan has. It needs a resend of both fills within their retention. |
 | After the upgrade, `get` shows the earlier release's open amounts until the book's next tick or reservation | Not run. It shows the stored row; no check uses those amounts before it has migrated them. |
-| A full log is compacted only at the first start of an upgrade | Confirmed by reading `DataDirectory`. More disk space ends the outage. |
+| A full log is compacted only at the first start of an upgrade | Fixed (O85): [a later start repeats the move](bug-new-full-log-lost-with-ring.md) that the first could not make. |

@@ -8,7 +8,6 @@
 - **Fix:** A leaving member keeps waiting while a majority of the recorded voters answers its heartbeats (`VoterReplies`). That also covers a
   coordinator's crash during another member's leave.
 - **Cost:** If those voters cannot elect, as with stuck disks, `close` takes `leave_timeout` and ends as `FAILED`, instead of returning after 1 s.
-- **What remains:** With such a disk the handover takes 7 to 10 s, near the default `leave_timeout`. In simulated time, a new coordinator's first
-  state takes 4 to 18 saves: 2.2 to 3.3 s with saves of 300 ms. Untried: an election timeout that starts from the measured duration of a commit.
+- **What remained:** With such a disk the handover took 7 to 10 s, near the default `leave_timeout`. See [O107](bug-o107-slow-disks-delay-elections.md).
 - **Test:** The two cases with `SlowElection` in `DepartureTest` fail without the fix. On real processes, the coordinator's `close` ended early in 2 of 4 runs
   before the fix, and in 0 of 4 after it, where no update failed.

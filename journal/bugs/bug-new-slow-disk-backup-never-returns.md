@@ -11,6 +11,6 @@
   faster backup, so the slow one would never reach it either.
 - **Failed attempt:** A first test with sparse writes to four partitions passed without the fix.
 - **Cost:** 8 bytes in each acknowledgement.
-- **What remains:** If all disks are that slow, primary roles return to a member only when the load pauses.
+- **What remained:** If all disks were that slow, primary roles returned only when the load paused. See [O107](bug-o107-slow-disks-delay-elections.md).
 - **Test:** `DegradedHostTest.backupWithSlowSyncsReturnsUnderLoadAndLetsAnotherMemberLeave`. With real processes, the backups returned in
   1.4 s and the `close` took 7.1 s; with four slow hosts, 4.0 s and 3.1 s.

@@ -118,12 +118,7 @@ final class ClusterConnection implements AutoCloseable {
 
   /** Returns the cluster's state as its members confirm it now. */
   ClusterSurvey surveyCluster() throws InterruptedException {
-    return ClusterSurveyor.surveyCluster(this, false);
-  }
-
-  /** Also lists the failed non-owners whose ports are closed, which no partition depends on. */
-  ClusterSurvey surveyAllMembers() throws InterruptedException {
-    return ClusterSurveyor.surveyCluster(this, true);
+    return ClusterSurveyor.surveyCluster(this);
   }
 
   /** Sends {@code command} until a member with a coordinator answers, or 2 s after any answer. */

@@ -4,6 +4,7 @@ import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Severity;
 import io.stategrid.PartitionInfo;
 import io.stategrid.internal.cluster.OperatorView;
+import io.stategrid.cli.operator.SurveyedMember.Contact;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,6 +90,9 @@ final class ClusterProblems {
                 "as a backup, it does not keep up with its primary"));
       }
     }
+    survey.closedClients().stream()
+        .filter(client -> client.contact() == Contact.PORT_CLOSED)
+        .forEach(client -> problems.add(describeAbsence(survey, client)));
     if (!isAwaitingFirstCatalog(survey)) {
       for (String line :
           PartitionReasons.groupReasons(survey.partitions(), ClusterProblems::summarizeReason)) {
@@ -149,13 +153,13 @@ final class ClusterProblems {
   private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {
     String name = member.formatName();
     return switch (member.contact()) {
-      case EXITED -> new Problem("member_exited", false, name, "another member has its address");
+      case EXITED -> new Problem("member_exited", false, name, "the process has exited, or another member has its address");
       case PORT_CLOSED ->
           new Problem(
               "member_exited",
               false,
               name,
-              "port closed: the process has exited, or a firewall rejects its packets");
+              "port closed: the process has exited, or a firewall rejects its packets. If it has exited, name it in 'stategrid stop --assume-exited'");
       case RESTARTED ->
           new Problem(
               "member_restarted",

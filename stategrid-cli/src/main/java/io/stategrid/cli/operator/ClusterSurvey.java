@@ -17,18 +17,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view as a member has stored it
  * @param members by host name, including the failed ones that the state no longer has
+ * @param closedClients the removed non-owners with closed ports, which {@code members} omits
  * @param partitions with an unavailable reason also for each that no primary was seen to serve
  * @param laggingBackupIds by partition id, the backups that were never seen to keep up
  */
 record ClusterSurvey(
     OperatorView view,
     List<SurveyedMember> members,
+    List<SurveyedMember> closedClients,
     List<PartitionInfo> partitions,
     Map<Integer, Set<Long>> laggingBackupIds) {
 
   static ClusterSurvey createSurvey(
       OperatorView view,
       List<SurveyedMember> members,
+      List<SurveyedMember> closedClients,
       Set<Integer> servedPartitionIds,
       Map<Integer, Set<Long>> laggingBackupIds) {
     Map<Long, SurveyedMember> membersById =
@@ -36,6 +39,7 @@ record ClusterSurvey(
     return new ClusterSurvey(
         view,
         List.copyOf(members),
+ List.copyOf(closedClients),
         view.status().partitions().stream()
             .map(partition ->
                 correctPartition(

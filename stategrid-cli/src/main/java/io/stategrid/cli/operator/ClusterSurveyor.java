@@ -43,6 +43,7 @@ final class ClusterSurveyor {
   /** For each partition, the backups that lagged in every answer of its primary. */
   private final Map<Integer, Set<Long>> laggingBackupIds = new HashMap<>();
 
+  private final Set<Long> exitedMemberIds = new HashSet<>();
   private final Set<InetSocketAddress> foreignAddresses = new HashSet<>();
   private List<InetSocketAddress> polledAddresses = List.of();
   private Map<InetSocketAddress, Answer> roundAnswers = Map.of();
@@ -53,7 +54,7 @@ final class ClusterSurveyor {
     view = connection.fetchView();
   }
 
-  static ClusterSurvey surveyCluster(ClusterConnection connection, boolean includesClosedClients)
+  static ClusterSurvey surveyCluster(ClusterConnection connection)
       throws InterruptedException {
     ClusterSurveyor surveyor = new ClusterSurveyor(connection);
     long startNs = System.nanoTime();
@@ -64,7 +65,7 @@ final class ClusterSurveyor {
       }
       Thread.sleep(ROUND_INTERVAL);
     }
-    return surveyor.createSurvey(includesClosedClients);
+    return surveyor.createSurvey();
   }
 
   /** Returns whether a further round could not improve the result. */
@@ -127,6 +128,7 @@ final class ClusterSurveyor {
     roundAnswers.keySet().removeAll(foreignAddresses);
     answers.putAll(roundAnswers);
     for (Answer answer : roundAnswers.values()) {
+      exitedMemberIds.addAll(answer.reply().exitedMemberIds());
       answer.reply().writableLogs().forEach(this::recordProgress);
       answer
           .reply()
@@ -162,7 +164,7 @@ final class ClusterSurveyor {
         .toList();
   }
 
-  private ClusterSurvey createSurvey(boolean includesClosedClients) {
+  private ClusterSurvey createSurvey() {
     // A member that answered earlier, and has been marked down since, failed during the survey.
     view.status().members().stream()
         .filter(member -> !member.isUp() && !roundAnswers.containsKey(member.address()))
@@ -181,13 +183,11 @@ final class ClusterSurveyor {
               Duration.ZERO,
               closedAddresses));
     }
+    List<SurveyedMember> closedClients = new ArrayList<>();
     for (RemovedMember member : listRemovedMembers()) {
-      if (!includesClosedClients
-          && !member.ownPartitions()
-          && closedAddresses.contains(member.address())) {
-        continue; // A client that has exited is not missed.
-      }
-      members.add(
+      boolean isClosedClient =
+          !member.ownPartitions() && closedAddresses.contains(member.address());
+      (isClosedClient ? closedClients : members).add(
           describeMember(
               member.memberId(),
               member.hostName(),
@@ -197,7 +197,7 @@ final class ClusterSurveyor {
               closedAddresses));
     }
     members.sort(Comparator.comparing(SurveyedMember::hostName));
-    return ClusterSurvey.createSurvey(view, members, servedPartitionIds, laggingBackupIds);
+    return ClusterSurvey.createSurvey(view, members, closedClients, servedPartitionIds, laggingBackupIds);
   }
 
   private boolean isListed(long memberId) {
@@ -217,7 +217,7 @@ final class ClusterSurveyor {
       // A member with another data directory has been admitted at this address.
       contact = Contact.EXITED;
       answer = null;
-    } else if (answer == null && foreignAddresses.contains(address)) {
+    } else if (answer == null && (foreignAddresses.contains(address) || exitedMemberIds.contains(memberId))) {
       contact = Contact.EXITED;
     } else if (answer == null) {
       contact = closedAddresses.contains(address) ? Contact.PORT_CLOSED : Contact.SILENT;

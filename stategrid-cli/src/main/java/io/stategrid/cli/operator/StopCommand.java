@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
     name = "stop",
     description =
         "Stops every member cleanly. Exits with 1 unless each has confirmed that it has saved its"
-            + " replicas, has left, or is named in --assume-exited.")
+            + " replicas, has left, is known to have exited, or is named in --assume-exited.")
 public final class StopCommand extends ClusterCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_ALLOWANCE_STEP_TIMEOUT = Duration.ofSeconds(10);
@@ -54,7 +55,7 @@ public final class StopCommand extends ClusterCommand {
   int execute(PrintWriter output) throws IOException, InterruptedException {
     boolean mayHaveAllowances;
     try (ClusterConnection connection = openConnection()) {
-      ClusterSurvey survey = connection.surveyAllMembers();
+      ClusterSurvey survey = connection.surveyCluster();
       if (!checkSurvey(survey, output)) {
         return EXIT_NEGATIVE;
       }
@@ -108,12 +109,12 @@ public final class StopCommand extends ClusterCommand {
 
   private int stopCluster(PrintWriter output) throws IOException, InterruptedException {
     try (ClusterConnection connection = openConnection()) {
-      ClusterSurvey survey = connection.surveyAllMembers();
+      ClusterSurvey survey = connection.surveyCluster();
       if (!checkSurvey(survey, output)) {
         return EXIT_NEGATIVE;
       }
       List<SurveyedMember> members =
-          survey.members().stream()
+          Stream.concat(survey.members().stream(), survey.closedClients().stream())
               .filter(member -> member.memberId() != ownMemberId)
               .filter(member -> member.contact() != Contact.EXITED || member.isRecordedUp())
               .toList();

@@ -38,7 +38,7 @@ record SurveyedMember(
     ANSWERS,
     /** Another process answers at the address, and has not been admitted in its stead. */
     RESTARTED,
-    /** Another member has the address, or one of another cluster. */
+    /** Another member has the address, or a member of its host has seen its process end. */
     EXITED,
     /** No process has the address, or a firewall rejects packets to it. */
     PORT_CLOSED,

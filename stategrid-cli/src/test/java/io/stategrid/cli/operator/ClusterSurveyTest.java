@@ -238,6 +238,7 @@ class ClusterSurveyTest {
     return ClusterSurvey.createSurvey(
         view,
         LongStream.rangeClosed(1, 5).mapToObj(this::createMember).toList(),
+        List.of(),
         isServed ? Set.of(0) : Set.of(),
         Map.of(0, laggingBackupIds));
   }

@@ -8,6 +8,8 @@ import io.stategrid.GridConfig;
 import io.stategrid.MemberInfo;
 import io.stategrid.MemberProblem;
 import io.stategrid.TerminationCause;
+import io.stategrid.cli.Main;
+import io.stategrid.internal.config.SettingParser;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.risk.AmountArguments;
@@ -124,11 +126,40 @@ class FailedClusterCommandsTest {
       while (cluster.members.getMember(0).getClusterStatus().members().size() == 4) {
         Thread.sleep(50);
       }
-      cluster.waitForOutput("3 members (0 down)", "status");
+      cluster.waitForOutput("3 members (0 down)", "status").assertContains("client", "--assume-exited");
 
       try (var _ = new DatagramSocket(address)) {
         cluster.runCommand("stop").assertMatches(1, "may still run: client");
       }
+    }
+  }
+
+  @Test
+  void stopSucceedsAfterKillThatMemberOfSameHostConfirms() throws IOException, InterruptedException {
+    try (OperatedCluster cluster = new OperatedCluster(directory)) {
+      GridConfig sibling = cluster.members.getConfig(0);
+      Process client =
+          TestProcesses.createJvm(
+                  Main.class,
+                  "member",
+                  "--settings=" + cluster.settingsFile,
+                  "--secret-file=" + cluster.secretFile,
+                  "--set=own_partitions=false",
+                  "--set=host_name=" + sibling.getHostName(),
+                  "--set=partition_count=" + sibling.getPartitionCount(),
+                  "--set=shared_memory_directory=" + sibling.getSharedMemoryDirectory(),
+                  "--set=data_directory=" + directory.resolve("client"),
+                  "--set=bind_address=" + SettingParser.formatAddress(TestProcesses.findFreeAddresses(1).getFirst()))
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      try {
+        waitForMemberCount(cluster, 4);
+      } finally {
+        client.destroyForcibly().waitFor();
+      }
+      waitForMemberCount(cluster, 3);
+
+      cluster.runCommand("stop").assertMatches(0, "has stopped");
     }
   }
 
@@ -205,6 +236,15 @@ class FailedClusterCommandsTest {
       status.assertMatches(1, "host-4", "the process has exited");
     } finally {
       restarted.forEach(EmbeddedGrid::halt);
+    }
+  }
+
+  private static void waitForMemberCount(OperatedCluster cluster, int expectedCount)
+      throws InterruptedException {
+    for (int index = 0; index < 3; index++) {
+      while (cluster.members.getMember(index).getClusterStatus().members().size() != expectedCount) {
+        Thread.sleep(50);
+      }
     }
   }
 

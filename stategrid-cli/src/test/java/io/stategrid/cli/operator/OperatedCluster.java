@@ -47,7 +47,7 @@ final class OperatedCluster implements AutoCloseable {
 
   final TestCluster members;
   final Path secretFile;
-  private final Path settingsFile;
+  final Path settingsFile;
   private final AtomicBoolean isTrading = new AtomicBoolean();
   private CompletableFuture<Long> trading = CompletableFuture.completedFuture(0L);
 

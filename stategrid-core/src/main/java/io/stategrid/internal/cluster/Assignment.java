@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param learners members that catch up from the newest set's primary. They count in no quorum,
  *     unless they are also its backups: a backup stays a learner until it has loaded its replica.
  * @param unprovenLog the best log found, while the newest primary cannot prove it complete
+ * @param isRepairDeferred the next epoch only waits for restarts: a running replica can prove the
+ *     log complete, or has yet to report its log. It decides nothing but the status.
  */
 public record Assignment(
     @Nullable ReplicaSet active,
     List<ReplicaSet> proposed,
     List<ReplicaId> learners,
-    @Nullable LogPosition unprovenLog) {
+    @Nullable LogPosition unprovenLog,
+    boolean isRepairDeferred) {
 
   /** The epoch and the index of a log's last entry. */
   public record LogPosition(long epoch, long index) {}
@@ -40,7 +43,7 @@ public record Assignment(
   /** Creates a row whose log is not in doubt. */
   public Assignment(
       @Nullable ReplicaSet active, List<ReplicaSet> proposed, List<ReplicaId> learners) {
-    this(active, proposed, learners, null);
+    this(active, proposed, learners, null, false);
   }
 
   /** Returns the set with the highest epoch, or null if the partition is unassigned. */
@@ -80,6 +83,18 @@ public record Assignment(
     return getAllReplicas().stream().anyMatch(replica -> replica.nodeId() == nodeId);
   }
 
+  /** Returns whether this row names the directory of {@code member}, or a set its former id. */
+  boolean hasDirectoryOf(Member member) {
+    return hasNode(member.nodeId()) || getSetReplicas().stream().anyMatch(replica -> replica.nodeId() == member.formerNodeId());
+  }
+
+  /** Returns this row with {@code isRepairDeferred} set to {@code isDeferred}. */
+  Assignment withRepairDeferred(boolean isDeferred) {
+    return isDeferred == isRepairDeferred
+        ? this
+        : new Assignment(active, proposed, learners, unprovenLog, isDeferred);
+  }
+
   /**
    * Returns whether a present replica is known to hold rows. Any but the active ones may be empty.
    */
@@ -103,7 +118,7 @@ public record Assignment(
     }
     List<ReplicaId> remainingLearners = new ArrayList<>(learners);
     remainingLearners.removeIf(hasLoaded.and(loadingBackups::contains));
-    return new Assignment(active, proposed, remainingLearners, unprovenLog);
+    return new Assignment(active, proposed, remainingLearners, unprovenLog, isRepairDeferred);
   }
 
   /**
@@ -141,6 +156,6 @@ public record Assignment(
         kept.add(set);
       }
     }
-    return new Assignment(active, kept.reversed(), learners, unprovenLog);
+    return new Assignment(active, kept.reversed(), learners, unprovenLog, isRepairDeferred);
   }
 }

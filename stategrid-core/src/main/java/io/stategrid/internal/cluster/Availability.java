@@ -104,7 +104,10 @@ public final class Availability {
     }
     long backupCount =
         newest.backups().stream().filter(backup -> isMemberRunning(state, backup)).count();
-    String reason = describePossibleLoss(state, assignment);
+    String reason =
+        assignment.isRepairDeferred()
+            ? "the cluster is restarting, and waits a few seconds for absent replicas"
+            : describePossibleLoss(state, assignment);
     if (state.isRolledBack()) {
       reason =
           "%s: the cluster was restarted on old copies of its directories, and %s knew a later state. All updates since those copies are missing. %s%s"

@@ -476,7 +476,7 @@ public final class ClusterAgent {
 
   private void pollRequests(long previousNs, long nowNs) {
     if (isLeaveRequested) {
-      departure.continueLeave(dataPlane.getHandoverProgressCount(), activeNs);
+      departure.continueLeave(dataPlane.getHandoverProgressCount(), heartbeats, activeNs);
     }
     boolean isHandingOverCopy = isLeaveRequested && !dataPlane.handOverCopy();
     heartbeats.setLossAcceptance(operatorRequests.pollLossAcceptance(previousNs, nowNs));

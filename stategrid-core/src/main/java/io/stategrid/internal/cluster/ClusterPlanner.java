@@ -94,11 +94,12 @@ final class ClusterPlanner {
           List.of(),
           new PrimaryChanges(committed));
     }
+    boolean wasAwaitingRestarts = isRestarted || isAwaitingRestarts;
     ClusterState state =
         OwnerEligibility.planOwnership(
             committed,
             MembershipPlanner.planMembers(committed, voters, detector, catalogPlanner),
-            isRestarted || isAwaitingRestarts);
+            wasAwaitingRestarts);
     updateRestartWait(state, isRestarted, nowNs);
     Set<Integer> acceptedIds = isAwaitingRestarts ? Set.of() : findAcceptedPartitionIds(state);
     if (state.isRolledBack() && acceptedIds.size() == state.assignments().size()) {
@@ -113,7 +114,7 @@ final class ClusterPlanner {
         new FailoverPlanner(state, detector, reports, placement.getTargets(), policy, changes);
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
-    boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, nowNs);
+    boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, wasAwaitingRestarts, nowNs);
     if (failover.hasAcceptedLoss()) {
       state = state.withNewLossEpoch(localMemberId + state.version());
     }
@@ -149,6 +150,7 @@ final class ClusterPlanner {
       List<Assignment> assignments,
       FailoverPlanner failover,
       Set<Integer> acceptedIds,
+      boolean wasAwaitingRestarts,
       long nowNs) {
     boolean hasRepaired = false;
     for (int partitionId : weights.orderPartitions(_ -> true)) {
@@ -170,7 +172,8 @@ final class ClusterPlanner {
         repaired = failover.planRepair(partitionId, assignment, newest, ageNs, isAwaitingRestarts);
       }
       hasRepaired |= repaired != null;
-      assignments.set(partitionId, repaired == null ? assignment : repaired);
+      assignments.set(partitionId, repaired == null ? assignment.withRepairDeferred(
+ wasAwaitingRestarts && failover.mayProveLog(partitionId, assignment, newest)) : repaired);
     }
     return hasRepaired;
   }

@@ -32,7 +32,8 @@ import org.agrona.collections.Long2LongHashMap;
  * savedVersion | count | restoredMemberId* of the lineage (absent before format version 5)
  * lostState of the lineage (absent if it has none)
  *
- * assignment: hasActive u8 | set? | count | set* | count | replica* | isUnproven u8 | (epoch | index)?
+ * assignment: hasActive u8 | set? | count | set* | count | replica* | logState u8 | (epoch | index)?
+ * logState:   1 if the log is unproven, and its position follows; 2 if the repair is deferred
  * set:        epoch | replica | count | replica* | requiredAcks | acceptLoss u8
  *             | (count | awaitedNodeId i64*)? (absent before format version 5)
  * replica:    member index + 1, or 0 | memberId i64 | nodeId i64
@@ -59,6 +60,8 @@ record ClusterRecord(
   private static final int LINEAGE_FORMAT_VERSION = 5;
   private static final int UNRELEASED_FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 2;
+  private static final int UNPROVEN_LOG = 1;
+  private static final int DEFERRED_REPAIR = 2;
   private static final List<Ownership> OWNERSHIPS = List.of(Ownership.values());
   private static final List<MemberState> MEMBER_STATES = List.of(MemberState.values());
 
@@ -272,19 +275,23 @@ record ClusterRecord(
     writer.writeList(row.proposed(), set -> writeSet(writer, set, references));
     writer.writeList(row.learners(), learner -> writeReplica(writer, learner, references));
     LogPosition unprovenLog = row.unprovenLog();
-    writer.writeBoolean(unprovenLog != null);
-    if (unprovenLog != null) {
+    if (unprovenLog == null) {
+      writer.writeByte(row.isRepairDeferred() ? DEFERRED_REPAIR : 0);
+    } else {
+      writer.writeByte(UNPROVEN_LOG);
       writer.writeVarint(unprovenLog.epoch()).writeVarint(unprovenLog.index());
     }
   }
 
   private static Assignment readAssignment(
       WireReader reader, int formatVersion, List<Member> members) {
-    return new Assignment(
-        reader.readBoolean() ? readSet(reader, formatVersion, members) : null,
-        reader.readList(() -> readSet(reader, formatVersion, members)),
-        reader.readList(() -> readReplica(reader, members)),
-        reader.readBoolean() ? new LogPosition(reader.readVarint(), reader.readVarint()) : null);
+    ReplicaSet active = reader.readBoolean() ? readSet(reader, formatVersion, members) : null;
+    List<ReplicaSet> proposed = reader.readList(() -> readSet(reader, formatVersion, members));
+    List<ReplicaId> learners = reader.readList(() -> readReplica(reader, members));
+    int logState = reader.readIndex(DEFERRED_REPAIR + 1);
+    LogPosition unprovenLog =
+        logState == UNPROVEN_LOG ? new LogPosition(reader.readVarint(), reader.readVarint()) : null;
+    return new Assignment(active, proposed, learners, unprovenLog, logState == DEFERRED_REPAIR);
   }
 
   private static void writeSet(WireWriter writer, ReplicaSet set, Long2LongHashMap references) {

@@ -1,6 +1,7 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.consensus.Proposal;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a member that leaves, or whose cluster stops, has nothing left to wait for. */
 final class Departure {
@@ -12,6 +13,7 @@ final class Departure {
 
   private final Member self;
   private final long leaveTimeoutNs;
+  private @Nullable ClusterState lastState;
   private long leaveStartNs = -1;
   private long lastProgressNs;
   private long minRoleCount = Long.MAX_VALUE;
@@ -48,7 +50,7 @@ final class Departure {
   }
 
   /** Starts or continues the leave, with {@link DataPlane#getHandoverProgressCount}. */
-  void continueLeave(long newTransferProgressCount, long nowNs) {
+  void continueLeave(long newTransferProgressCount, HeartbeatSender heartbeats, long nowNs) {
     if (leaveStartNs < 0) {
       leaveStartNs = nowNs;
       lastProgressNs = nowNs;
@@ -57,11 +59,15 @@ final class Departure {
       transferProgressCount = newTransferProgressCount;
       recordProgress(nowNs);
     }
-    hasTimedOut = nowNs - lastProgressNs >= leaveTimeoutNs;
+    // An outage that precedes the leave counts, so a cluster that has long failed delays no close.
+    hasTimedOut =
+        nowNs - lastProgressNs >= leaveTimeoutNs
+            || (heartbeats.lacksQuorumFor(leaveTimeoutNs, nowNs) && isHandoverExpected());
   }
 
   void onCommitted(ClusterRecord record, Proposal proposal, long nowNs) {
     ClusterState state = record.state();
+    lastState = state;
     Member member = state.findMember(self.memberId());
     isAdmitted = member != null && member.hasCallerId();
     // The stop of members that leave together does not end one that they had expired.
@@ -72,7 +78,7 @@ final class Departure {
     }
     if (member != null && member.state() == MemberState.LEAVING) {
       long roleCount =
-          state.assignments().stream().filter(row -> row.hasNode(self.nodeId())).count()
+          state.assignments().stream().filter(row -> row.hasDirectoryOf(member)).count()
               + state.assignments().stream()
                   .map(Assignment::getNewest)
                   .filter(set -> set != null && set.primary().nodeId() == self.nodeId())
@@ -81,7 +87,7 @@ final class Departure {
         minRoleCount = roleCount;
         recordProgress(nowNs);
       }
-      int hostCount = Availability.countOwnerHosts(state);
+      int hostCount = countSuccessorHosts(state);
       // Once the silent members expire, the others stop the cluster and seal their logs.
       boolean isStopPossible =
           state.members().stream().noneMatch(other -> other.state() == MemberState.UP);
@@ -94,17 +100,39 @@ final class Departure {
   }
 
   boolean isComplete(HeartbeatSender heartbeats, long nowNs) {
-    boolean isCoordinatorSilent = heartbeats.isCoordinatorSilent(nowNs);
     if (isClusterStopping) {
-      return nowNs >= stopEndNs || isCoordinatorSilent;
+      return nowNs >= stopEndNs || heartbeats.isCoordinatorSilent(nowNs);
     }
     long elapsedNs = nowNs - leaveStartNs;
     return leaveStartNs >= 0
         && (!isAdmitted
-            // With slow syncs, an election outlasts the coordinator's timeout.
-            || (isCoordinatorSilent && !heartbeats.hasResponsiveQuorum(nowNs))
+            || (heartbeats.lacksQuorumFor(0, nowNs) && !isHandoverExpected())
             || hasTimedOut
             || (isHandoverImpossible && elapsedNs >= MIN_LEAVE_WITHOUT_HANDOVER_NS));
+  }
+
+  /** Returns whether this member has replicas that the others can take once they have a quorum. */
+  private boolean isHandoverExpected() {
+    ClusterState state = lastState;
+    if (state == null) {
+      return false;
+    }
+    Member member = state.findMember(self.memberId());
+    return member != null
+        && member.hasCallerId()
+        && countSuccessorHosts(state) > state.requiredBackups()
+        && state.assignments().stream().anyMatch(row -> row.hasDirectoryOf(member));
+  }
+
+  /** A member that is down may only be paused, so it counts until it expires. */
+  private int countSuccessorHosts(ClusterState state) {
+    return (int)
+        state.members().stream()
+            .filter(other -> other.memberId() != self.memberId() && other.hasCallerId())
+            .filter(other -> other.ownPartitions() && other.state() != MemberState.LEAVING)
+            .map(Member::hostName)
+            .distinct()
+            .count();
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the agent thread writes.
@@ -115,6 +143,6 @@ final class Departure {
 
   private static boolean hasOnlyVote(ClusterState state, Proposal proposal, Member member) {
     return VoterPlanner.hasVote(proposal.voters(), member)
-        && state.assignments().stream().noneMatch(row -> row.hasNode(member.nodeId()));
+        && state.assignments().stream().noneMatch(row -> row.hasDirectoryOf(member));
   }
 }

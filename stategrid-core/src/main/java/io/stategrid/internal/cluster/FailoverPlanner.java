@@ -125,7 +125,7 @@ final class FailoverPlanner {
         unproven == null
             ? null
             : new LogPosition(unproven.report().subject(), unproven.report().value());
-    return new Assignment(assignment.active(), proposed, assignment.learners(), log);
+    return new Assignment(assignment.active(), proposed, assignment.learners(), log, false);
   }
 
   /**
@@ -190,6 +190,20 @@ final class FailoverPlanner {
             : replacePrimary(partitionId, assignment, newest, Reason.ACCEPTED_LOSS);
     hasAcceptedLoss |= accepted != null;
     return accepted;
+  }
+
+  /**
+   * Returns whether the primary is absent, and the running replicas can prove the log complete, or
+   * one of them has yet to report its log.
+   */
+  boolean mayProveLog(int partitionId, Assignment assignment, ReplicaSet newest) {
+    return assignment.unprovenLog() == null
+        && !Availability.isMemberRunning(state, newest.primary())
+        && (canFence(partitionId, assignment)
+            || assignment.getSetReplicas().stream()
+                .map(replica -> state.findHolder(replica.nodeId()))
+                .anyMatch(holder ->
+                    holder != null && isResponsive(holder) && !detector.hasConfirmedAdmission(holder)));
   }
 
   /** Returns whether this plan lets a partition open without proof. */

@@ -202,9 +202,14 @@ final class HeartbeatSender {
     return nowNs - Math.max(coordinatorContactNs, indirectContactNs) > getSilenceTimeoutNs();
   }
 
-  /** Returns whether enough voters answer this member's heartbeats to elect a coordinator. */
-  boolean hasResponsiveQuorum(long nowNs) {
-    return voterReplies.hasQuorumSince(nowNs - getSilenceTimeoutNs());
+  /**
+   * Returns whether for {@code durationNs}, and at least a whole timeout, there has been no news of
+   * a coordinator, and too few voters have answered this member's heartbeats to elect one.
+   */
+  boolean lacksQuorumFor(long durationNs, long nowNs) {
+    long startNs = nowNs - Math.max(durationNs, getSilenceTimeoutNs());
+    return Math.max(coordinatorContactNs, indirectContactNs) < startNs
+        && !voterReplies.hasQuorumSince(startNs);
   }
 
   /** Sets whom to contact. {@code newCommittedVersion} is 0 if the state is not committed. */

@@ -178,6 +178,7 @@ final class MembershipPlanner {
             && !usedNodeIds.contains(member.nodeId())
             && !(member.isRunning()
                 && (VoterPlanner.hasVote(voters, member)
+                    || state.assignments().stream().anyMatch(row -> row.hasDirectoryOf(member))
                     || detector.isHandingOverCopy(member.memberId()))));
   }
 

@@ -128,7 +128,7 @@ final class VoterPlanner {
     return !detector.isReplaceable(member.memberId())
         && !isDegraded(member, detector)
         && Availability.countOwnerHosts(state) > state.requiredBackups()
-        && state.assignments().stream().anyMatch(row -> row.hasNode(member.nodeId()));
+        && state.assignments().stream().anyMatch(row -> row.hasDirectoryOf(member));
   }
 
   private static boolean isDegraded(Member member, FailureDetector detector) {

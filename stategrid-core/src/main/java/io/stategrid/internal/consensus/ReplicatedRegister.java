@@ -250,7 +250,12 @@ public final class ReplicatedRegister {
       return;
     }
     if (role != Role.LEADER && timer.isExpired(nowNs) && !isAwaitingSlowVote()) {
-      startPreVote();
+      // The others' votes take about as long to save, and no election is won without the own.
+      if (leader == null && storage.getVotedMemberId() != 0 && !storage.isVoteSynced()) {
+        resetElectionDeadline();
+      } else {
+        startPreVote();
+      }
     }
     if (role != Role.FOLLOWER && nowNs >= nextSendNs) {
       if (role == Role.LEADER) {

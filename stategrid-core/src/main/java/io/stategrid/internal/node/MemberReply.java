@@ -15,6 +15,7 @@ import java.util.List;
  * @param coordinatorMemberId the coordinator that it is in contact with, or 0
  * @param writableLogs the partitions for which it is a primary with a lease
  * @param removedMembers the members whose failure and removal it has seen
+ * @param exitedMemberIds the failed members of its host whose processes have certainly ended
  * @param faultyLinkHostNames the hosts to which its direct link does not carry long messages
  */
 public record MemberReply(
@@ -24,6 +25,7 @@ public record MemberReply(
     long coordinatorMemberId,
     List<WritableLog> writableLogs,
     List<RemovedMember> removedMembers,
+    List<Long> exitedMemberIds,
     List<String> faultyLinkHostNames,
     MemberStatistics statistics) {
 

@@ -80,7 +80,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
   private final TickPolicy tickPolicy;
   private final DutyCycle dutyCycle;
   private final MessageDispatcher dispatcher;
-  private final RemovedMembers removedMembers = new RemovedMembers();
+  private final RemovedMembers removedMembers;
   private final ExitReporter exitReporter;
   private final FailureLatch failureLatch;
   private final StartupLog startupLog;
@@ -96,6 +96,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
     memberId = platform.random().nextLong(1, Long.MAX_VALUE);
     partitionCount = config.getPartitionCount();
     resolver = platform.resolver();
+    removedMembers = new RemovedMembers(platform.rings());
     failureLatch = platform.failureLatch();
     Waker waker = platform.endpoint().getWaker();
     platform.disk().setSaveListener(waker::wake);
@@ -278,6 +279,7 @@ public final class Node implements DataPlane, MessageHandler, AutoCloseable {
         cluster.getStatus().coordinatorMemberId(),
         partitions.listWritableLogs(),
         removedMembers.listMembers(context.getNowNs()),
+        removedMembers.listExitedMemberIds(),
         cluster.getFaultyLinkHostNames(),
         getStatistics());
   }

@@ -79,6 +79,7 @@ public final class StatisticsMessages {
                     .writeAddress(member.address())
                     .writeBoolean(member.ownPartitions())
                     .writeVarint(member.elapsedNs()))
+        .writeList(reply.exitedMemberIds(), writer::writeLong)
         .writeList(reply.faultyLinkHostNames(), writer::writeString);
     writeStatistics(writer, reply.statistics());
     sendMessage(transport, address, writer);
@@ -138,6 +139,7 @@ public final class StatisticsMessages {
                 reader.readAddress(),
                 reader.readBoolean(),
                 reader.readVarint())),
+        reader.readList(reader::readLong),
         reader.readList(reader::readString),
         readStatistics(reader));
   }

@@ -216,8 +216,12 @@ final class Followers {
     return followers.stream().allMatch(f -> f.savedIndex >= index || isUnreachable(f));
   }
 
-  /** Reports the followers that are silent, and those that have received {@code readyIndex}. */
-  void collectReports(ReportSink sink, long readyIndex) {
+  /**
+   * Reports the followers that are silent, and those that have received {@code readyIndex}.
+   *
+   * @param readySavedIndex what the primary had saved at {@code readyIndex}. A follower's disk is slow only if it is behind that.
+   */
+  void collectReports(ReportSink sink, long readyIndex, long readySavedIndex) {
     int partitionId = replica.getPartitionId();
     for (int i = 0; i < followers.size(); i++) {
       Follower follower = followers.get(i);
@@ -230,7 +234,7 @@ final class Followers {
             partitionId,
             set.epoch(),
             follower.memberId,
-            follower.savedIndex >= readyIndex ? getLoadLevel(follower) : LoadLevel.SLOW_DISK);
+            follower.savedIndex >= readySavedIndex ? getLoadLevel(follower) : LoadLevel.SLOW_DISK);
       }
     }
   }

@@ -67,6 +67,8 @@ final class Primary implements RowSource {
   private long sampleTimeNs;
   private long sampleIndex;
   private long readyIndex;
+  private long sampleSavedIndex;
+  private long readySavedIndex;
   private long updatesPerSecond;
   private long stalledIndex;
   private long stallStartRunTimeNs;
@@ -96,6 +98,8 @@ final class Primary implements RowSource {
     startIndex = lastIndex + 1;
     sampleIndex = startIndex;
     readyIndex = startIndex;
+    sampleSavedIndex = startIndex;
+    readySavedIndex = startIndex;
     appendControlEntry(EntryKind.EPOCH_START, 0, 0);
   }
 
@@ -307,9 +311,11 @@ final class Primary implements RowSource {
       updatesPerSecond += (rate - updatesPerSecond) / 4;
       readyIndex = sampleIndex;
       sampleIndex = lastIndex;
+      readySavedIndex = sampleSavedIndex;
+      sampleSavedIndex = Math.max(startIndex, replica.getSavedIndex());
       sampleTimeNs = context.getNowNs();
     }
-    followers.collectReports(sink, readyIndex);
+    followers.collectReports(sink, readyIndex, readySavedIndex);
     if (!isOpen) {
       return;
     }

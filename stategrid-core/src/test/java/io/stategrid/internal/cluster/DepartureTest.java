@@ -1,7 +1,9 @@
 package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.internal.cluster.FakeCluster.Node;
 import java.util.List;
@@ -34,7 +36,7 @@ final class DepartureTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void memberThatLeavesAwaitsNoElectionWithoutQuorum(boolean isOneVoterRestarted) {
+  void leaveWithoutQuorumTimesOutOnceTheOutageHasLastedLeaveTimeout(boolean isOneVoterRestarted) {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     List<Node> followers = listFollowers(cluster);
     cluster.getCoordinator().kill();
@@ -42,8 +44,93 @@ final class DepartureTest {
     if (isOneVoterRestarted) {
       followers.getFirst().start();
     }
+    ClusterAgent agent = followers.getLast().agent;
+    cluster.runFor(9_000);
 
     leaveCluster(cluster, followers.getLast(), 1_200);
+
+    assertTrue(agent.hasLeaveTimedOut());
+  }
+
+  @Test
+  void memberWithoutReplicasAwaitsNoElectionWithoutQuorum() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 2);
+    Node leaver = listFollowers(cluster).getFirst();
+    assertEquals(0, cluster.countReplicas(leaver));
+    cluster.processes.stream().filter(process -> !process.equals(leaver)).forEach(Node::kill);
+    ClusterAgent agent = leaver.agent;
+
+    leaveCluster(cluster, leaver, 1_200);
+
+    assertFalse(agent.hasLeaveTimedOut());
+  }
+
+  @Test
+  void membersThatLeaveInTurnAwaitNoTimeout() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    for (Node leaver : cluster.processes) {
+      ClusterAgent agent = leaver.agent;
+
+      leaveCluster(cluster, leaver, 1_200);
+
+      assertFalse(agent.hasLeaveTimedOut());
+    }
+  }
+
+  @Test
+  void pauseOfBothOtherVotersDoesNotEndHandover() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    cluster.processes.subList(1, 3).forEach(other -> other.pauseEndMs = cluster.nowMs + 2_000);
+
+    assertLeaveCompletes(cluster, cluster.processes.getFirst());
+  }
+
+  @Test
+  void pauseOfOnlySuccessorDoesNotEndHandoverOfMemberWithoutVote() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 2);
+    List<Node> owners =
+        cluster.processes.stream().filter(process -> cluster.countReplicas(process) > 0).toList();
+    Node leaver = owners.getFirst();
+    for (Node process : cluster.processes) {
+      if (process.hostIndex == owners.getLast().hostIndex) {
+        process.pauseEndMs = cluster.nowMs + 2_000;
+      } else if (process.hostIndex == leaver.hostIndex) {
+        process.agent.requestLeave();
+      }
+    }
+
+    assertLeaveCompletes(cluster, leaver);
+  }
+
+  @Test
+  void handoverCompletesAfterRestartOfAllOtherMembers() {
+    FakeCluster cluster = FakeCluster.startCluster(4, 1);
+    cluster.processes.forEach(process -> process.snapshotDurationMs = 1_000);
+    Node leaver = cluster.getCoordinator();
+    List<Node> others = cluster.processes.stream().filter(process -> !process.equals(leaver)).toList();
+    leaver.agent.requestLeave();
+    cluster.runFor(500);
+    assertTrue(cluster.countReplicas(leaver) > 0);
+    others.forEach(Node::kill);
+    cluster.runFor(3_000);
+    others.forEach(Node::start);
+
+    assertLeaveCompletes(cluster, leaver);
+    cluster.waitUntilStable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void coordinatorLeavesWithoutTimeoutWhenEveryDiskIsSlow(int hostCount) {
+    FakeCluster cluster = FakeCluster.startCluster(hostCount, 1);
+    cluster.processes.forEach(process -> process.saveDelayMs = 2 * SLOW_SAVE_DELAY_MS);
+    Node leaver = cluster.getCoordinator();
+    ClusterAgent agent = leaver.agent;
+
+    leaveCluster(cluster, leaver, 60_000);
+
+    assertFalse(agent.hasLeaveTimedOut());
+    assertEquals(0, cluster.countReplicas(leaver));
   }
 
   @Test
@@ -61,6 +148,19 @@ final class DepartureTest {
 
     assertEquals(0, cluster.countReplicas(leaver));
     assertEquals(2, cluster.getVoters().size());
+  }
+
+  /** A vote, the successor's first commit and the failover's commit take one save each. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void electionTakesOneRoundWhenEveryDiskIsSlow(int hostCount) {
+    FakeCluster cluster = FakeCluster.startCluster(hostCount, 1);
+    cluster.processes.forEach(process -> process.saveDelayMs = SLOW_SAVE_DELAY_MS);
+
+    cluster.getCoordinator().kill();
+
+    int outageMs = cluster.waitUntil(cluster::isServing, 60_000);
+    assertTrue(outageMs < 4 * SLOW_SAVE_DELAY_MS, "outageMs=" + outageMs);
   }
 
   @Test

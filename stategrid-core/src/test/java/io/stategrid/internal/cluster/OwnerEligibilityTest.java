@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.GridConfig;
 import io.stategrid.MemberProblem;
+import io.stategrid.PartitionInfo;
 import io.stategrid.internal.catalog.CatalogChange;
 import io.stategrid.internal.catalog.Declarations;
 import io.stategrid.internal.cluster.FakeCluster.Node;
@@ -153,6 +154,42 @@ final class OwnerEligibilityTest {
     cluster.waitUntil(cluster::isServing, 15_000);
 
     started.forEach(this::assertOwner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void statusReportsNoLossWhileRestartAwaitsAbsentOwner(int version) {
+    cluster.startAll();
+    List<Node> started = cluster.getVoters();
+    fixture.stopCluster();
+    fixture.setDeclarations(registerVersions(version));
+    started.forEach(Node::start);
+    cluster.waitUntil(
+        () -> started.stream().allMatch(node -> cluster.getState().findMember(node.memberId) != null),
+        5_000);
+
+    cluster.waitUntil(
+        () -> {
+          for (PartitionInfo partition : cluster.getStatus().partitions()) {
+            String reason = String.valueOf(partition.unavailableReason());
+            assertFalse(reason.startsWith(OperatorView.POSSIBLE_LOSS_PREFIX), reason);
+          }
+          return cluster.isServing();
+        },
+        15_000);
+  }
+
+  @Test
+  void statusReportsPossibleLossWhileRestartAwaitsOwnerOfUnsealedLog() {
+    cluster.startAll();
+    List<Node> started = cluster.getVoters();
+    cluster.processes.forEach(Node::kill);
+    started.forEach(Node::start);
+    cluster.runFor(1_500);
+
+    assertTrue(
+        cluster.getStatus().getUnavailablePartitions().stream()
+            .anyMatch(partition -> partition.unavailableReason().startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)));
   }
 
   @ParameterizedTest

@@ -146,6 +146,32 @@ class CopySwitchTest {
   }
 
   @Test
+  void importedCopyIsNotReadBeforeThePurgeTimeOfItsSource() {
+    stream.appendDelete(1, KEY + 1, 2);
+    stream.deliverEntries(1, 1, 2, 2);
+    for (int count = 0; count < 2; count++) {
+      stream.advanceTime(300);
+      stream.deliverEntries(1, 2, 2, 0);
+    }
+
+    // Its lower bound of the primary's clock precedes the purge time.
+    try (ScriptedStream next = new ScriptedStream()) {
+      next.appendPut(1, KEY, 0);
+      next.appendDelete(1, KEY + 1, 2);
+      next.replaceWriter(firstCopy);
+      next.reader.switchCopy(next.getWrittenCopy());
+      next.deliverEntries(1, 2, 2, 601);
+      assertStatus(next, KEY, ReadStatus.STALE);
+      assertStatus(next, KEY + 1, ReadStatus.STALE);
+
+      next.advanceTime(600);
+      next.deliverEntries(1, 2, 2, 2);
+      assertValue(next, 1);
+      assertStatus(next, KEY + 1, ReadStatus.ABSENT);
+    }
+  }
+
+  @Test
   void laterWriterOfAProcessUsesHigherRequestIds() {
     stream.copy.getFollower().follow(1, 1);
     long requestId = stream.copy.getFollower().getProgress();

@@ -7,6 +7,7 @@ import io.stategrid.GridConfig;
 import io.stategrid.internal.config.Capacities;
 import io.stategrid.internal.log.ConflictingTail;
 import io.stategrid.internal.log.EntryKind;
+import io.stategrid.internal.log.KeyList;
 import io.stategrid.internal.log.LogEntry;
 import io.stategrid.internal.log.LogMemory;
 import io.stategrid.internal.log.LogRange;
@@ -190,6 +191,27 @@ class CatchUpTest {
     assertEquals(1, sink.snapshotCount);
     assertEquals(18, sink.lastIndex);
     assertEquals(18, sink.lastChunkIndex, "asOfIndex of the last loaded chunk");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, 0", "false, 0, 1"})
+  void patchThatTheSinkRefusesIsReplacedBySnapshot(
+      boolean isPatchSufficient, int expectedPatchCount, int expectedSnapshotCount) {
+    CountingSink sink = addFollower();
+    sink.lastIndex = 12;
+    sink.conflictingTail = new ConflictingTail(EPOCH, 10, new KeyList());
+    sink.isPatchSufficient = isPatchSufficient;
+    appendEntries(10);
+    appendEntries(EPOCH + 1, 5);
+
+    followers.getFirst().follow(EPOCH + 1, MEMBER_ID);
+    followers.getFirst().fetch();
+    IntStream.range(0, 30).forEach(_ -> runStep());
+
+    assertEquals(1, sink.startedPatchCount);
+    assertEquals(expectedPatchCount, sink.patchCount);
+    assertEquals(expectedSnapshotCount, sink.snapshotCount);
+    assertEquals(15, sink.lastIndex);
   }
 
   /** The pushes alone carry the entries, of which the source keeps only the newest 64 MiB. */
@@ -384,11 +406,15 @@ class CatchUpTest {
 
     @Override
     public SnapshotCursor openPatch(ConflictingTail tail) {
-      throw new AssertionError("no sink has conflicting entries");
+      return openCursor(SnapshotChunk.PATCH);
     }
 
     @Override
     public SnapshotCursor openSnapshot(boolean isForCopy, TableFilter tables) {
+      return openCursor(0);
+    }
+
+    private SnapshotCursor openCursor(int firstChunkFlags) {
       int startEpoch = log.getLastEpoch();
       long startIndex = log.getLastIndex();
       return new SnapshotCursor() {
@@ -396,7 +422,7 @@ class CatchUpTest {
 
         @Override
         public int writeChunk(MutableDirectBuffer buffer, int offset) {
-          int flags = writtenCount++ == 0 ? SnapshotChunk.FIRST : 0;
+          int flags = writtenCount++ == 0 ? SnapshotChunk.FIRST | firstChunkFlags : 0;
           flags |= isDone() ? SnapshotChunk.LAST : 0;
           SnapshotChunk.putHeader(
               buffer, offset, flags, startEpoch, startIndex, log.getLastIndex());
@@ -417,6 +443,30 @@ class CatchUpTest {
     long lastChunkIndex;
     int snapshotCount;
     boolean acceptsOlderChunks;
+    ConflictingTail conflictingTail;
+    boolean isPatchSufficient;
+    boolean isLoadingPatch;
+    int startedPatchCount;
+    int patchCount;
+    long indexBeforePatch;
+
+    @Override
+    public ConflictingTail findConflictingTail(int sourceEpoch, long sourceIndex) {
+      return conflictingTail;
+    }
+
+    @Override
+    public void beginPatch(ConflictingTail tail) {
+      indexBeforePatch = lastIndex;
+      beginSnapshot(tail.commonEpoch(), tail.commonIndex());
+      isLoadingPatch = true;
+      startedPatchCount++;
+    }
+
+    @Override
+    public boolean canCompleteSnapshot() {
+      return !isLoadingPatch || isPatchSufficient;
+    }
 
     @Override
     public boolean acceptsOlderChunks() {
@@ -446,6 +496,7 @@ class CatchUpTest {
 
     @Override
     public void beginSnapshot(int startEpoch, long startIndex) {
+      isLoadingPatch = false;
       lastEpoch = startEpoch;
       lastIndex = startIndex;
     }
@@ -457,12 +508,16 @@ class CatchUpTest {
 
     @Override
     public void completeSnapshot() {
-      snapshotCount++;
+      patchCount += isLoadingPatch ? 1 : 0;
+      snapshotCount += isLoadingPatch ? 0 : 1;
     }
 
     @Override
     public void abortSnapshot() {
-      lastIndex = -1;
+      // An aborted patch leaves the replica with its conflicting entries.
+      lastIndex = isLoadingPatch ? indexBeforePatch : -1;
+      lastEpoch = isLoadingPatch ? EPOCH : lastEpoch;
+      isLoadingPatch = false;
     }
   }
 }

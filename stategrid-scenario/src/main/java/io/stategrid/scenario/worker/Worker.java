@@ -3,6 +3,7 @@ package io.stategrid.scenario.worker;
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
 import io.stategrid.GridException;
+import io.stategrid.TerminationCause;
 import io.stategrid.internal.node.EmbeddedGrid;
 import io.stategrid.internal.platform.Platforms;
 import io.stategrid.risk.RiskModel;
@@ -114,7 +115,7 @@ public final class Worker {
     try (HistoryRecorder history = openHistory("process")) {
       EmbeddedGrid grid;
       try {
-        grid = EmbeddedGrid.start(config, faultInjector.wrapPlatform(Platforms.openNative(config)));
+        grid = startMember();
         if (!spec.isRejoining()) {
           grid.requestCreation();
         }
@@ -132,8 +133,23 @@ public final class Worker {
       try (OrderLoad orderLoad = scenario.hasOrders() ? openOrderLoad(grid) : null) {
         orders = orderLoad;
         if (executeCommands(createCaller(grid, history))) {
-          grid.close();
+          leaveCluster(grid);
         }
+      }
+    }
+  }
+
+  private EmbeddedGrid startMember() {
+    return EmbeddedGrid.start(config, faultInjector.wrapPlatform(Platforms.openNative(config)));
+  }
+
+  /** After a failed handover, it does what the member's error asks of an operator, once. */
+  private void leaveCluster(Grid grid) {
+    grid.close();
+    if (grid.getTermination().join() == TerminationCause.FAILED) {
+      LOGGER.log(Level.WARNING, "the leave has failed; the member starts and leaves again");
+      try (EmbeddedGrid restarted = startMember()) {
+        restarted.awaitReady();
       }
     }
   }

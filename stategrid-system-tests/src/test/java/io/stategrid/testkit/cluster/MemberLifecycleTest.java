@@ -116,7 +116,8 @@ class MemberLifecycleTest {
     assertEquals(
         new UpdateResult<Flag>(Outcome.NOT_APPLIED, null, 0, "the member is closing"),
         firstResult.join());
-    assertEquals(TerminationCause.CLOSED, grid.getTermination().join());
+    // No member has taken its replicas.
+    assertEquals(TerminationCause.FAILED, grid.getTermination().join());
   }
 
   @Test

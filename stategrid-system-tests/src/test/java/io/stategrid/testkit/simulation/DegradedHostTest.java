@@ -518,6 +518,28 @@ class DegradedHostTest {
   }
 
   @Test
+  void primaryRoleReturnsUnderLoadWhenEveryDiskIsSlow() {
+    try (CounterCluster grid = new CounterCluster(1, 3, builder -> builder.setPartitionCount(6))) {
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      SimulatedProcess restarted = grid.getPrimary();
+      SimulatedProcess caller = grid.getReplicas().getLast();
+      restarted.kill();
+      grid.cluster.runFor(Duration.ofSeconds(1));
+      grid.cluster.getProcesses().forEach(each -> each.getDisk().setLatency(250_000_000, 250_000_001));
+      restarted.start();
+      Row<CounterCluster.Counter> row = CounterCluster.newRow();
+      row.set(new CounterCluster.Counter(1, ""));
+
+      for (int count = 0; count < 6_000; count++) {
+        var _ = caller.getClient().writeAsync(count % 64, row);
+        grid.cluster.runFor(Duration.ofMillis(5));
+      }
+
+      assertEquals(2, restarted.getNode().getStatistics().primaryPartitionCount());
+    }
+  }
+
+  @Test
   void nothingMovesWhenEveryDiskIsSlow() {
     try (CounterCluster grid = new CounterCluster(4)) {
       grid.cluster.runFor(Duration.ofSeconds(1));

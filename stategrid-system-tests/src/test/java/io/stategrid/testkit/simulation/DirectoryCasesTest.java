@@ -364,9 +364,6 @@ final class DirectoryCasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The partition waits for a replica whose directory has moved, and then left",
-      withExceptions = AssertionFailedError.class)
   void recoversAfterMovedReplicaLeavesWhilePrimaryRestarts() {
     try (CounterCluster grid = createWithCount(3, 10)) {
       grid.addVoterProcesses();
@@ -376,7 +373,7 @@ final class DirectoryCasesTest {
       primary.kill();
       moved.moveToNewAddress();
       moved.start();
-      grid.cluster.runUntil(() -> moved.getClusterStatus().coordinatorMemberId() != 0, TIMEOUT);
+      grid.cluster.runUntil(() -> moved.getClusterStatus().members().stream().anyMatch(member -> member.address().equals(moved.getAddress())), TIMEOUT);
       moved.leave();
       primary.start();
       grid.cluster.runUntil(() -> !moved.isRunning(), TIMEOUT);

@@ -134,8 +134,7 @@ final class LagMonitor {
   }
 
   private void submitNotice(long book, boolean isLagging, long nowNs) {
-    noticesByBook.put(
-        book, new Notice(isLagging, nowNs, sender.submitLag(book, isLagging)));
+    noticesByBook.put(book, new Notice(isLagging, nowNs, sender.submitLag(book, isLagging)));
   }
 
   private Set<Long> findUnsavedBooks(long nowNs) {

@@ -58,7 +58,9 @@ public final class OrderGateway implements AutoCloseable {
     FixSession session = new FixSession();
     OrderIndex orders = new OrderIndex(sessionId.toString());
     books = new SessionBooks(risk, session, gatewaySettings.books());
-    LagMonitor lags = new LagMonitor(risk.getReconciler()::submitLag, session, books.getBooks(), System::nanoTime);
+    LagMonitor lags =
+        new LagMonitor(
+            risk.getReconciler()::submitLag, session, books.getBooks(), System::nanoTime);
     ReportHandler reports = new ReportHandler(risk, books, orders, pipeline, lags);
     StatementApplier applier = new StatementApplier(risk, books, orders, pipeline);
     StatementRequester statements =

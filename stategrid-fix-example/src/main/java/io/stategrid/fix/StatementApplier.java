@@ -165,11 +165,12 @@ final class StatementApplier {
       forEachPart(
           parts,
           (book, part) ->
-            applyPart(
-                book,
-                Objects.requireNonNull(generations.get(book)),
-                Objects.requireNonNull(begunStates.get(book)),
-                new Statement(cursorMs, List.copyOf(part.ordersByKey.values()), part.executions)));
+              applyPart(
+                  book,
+                  Objects.requireNonNull(generations.get(book)),
+                  Objects.requireNonNull(begunStates.get(book)),
+                  new Statement(
+                      cursorMs, List.copyOf(part.ordersByKey.values()), part.executions)));
       // A stale statement releases nothing, so the index may have two orders with one id.
       parts.forEach((book, part) -> orders.preferOrders(book, part.ordersByKey.keySet()));
     }
@@ -328,7 +329,8 @@ final class StatementApplier {
         maxUpdateCount / MIN_BOOK_UPDATE_COUNT,
         book -> {
           BookStatement part = Objects.requireNonNull(parts.get(book));
-          int rowCount = part.ordersByKey.size() + part.executions.size() + orders.countOrders(book);
+          int rowCount =
+              part.ordersByKey.size() + part.executions.size() + orders.countOrders(book);
           int updateCount = Math.clamp(rowCount, MIN_BOOK_UPDATE_COUNT, MAX_BOOK_UPDATE_COUNT);
           permits.acquireUninterruptibly(updateCount);
           try {
@@ -344,7 +346,8 @@ final class StatementApplier {
     forEachBook(selectedBooks, MAX_CONCURRENT_BOOK_COUNT, action);
   }
 
-  private static void forEachBook(Set<Long> selectedBooks, int maxConcurrency, Consumer<Long> action) {
+  private static void forEachBook(
+      Set<Long> selectedBooks, int maxConcurrency, Consumer<Long> action) {
     selectedBooks.stream()
         .gather(
             Gatherers.mapConcurrent(

@@ -114,7 +114,8 @@ final class PendingCopies {
    */
   String suspendAtRenewal(ProcessorContext context) {
     return context.getPartitionTimeMs() < getHead(context).getLong(GRACE_END_MS)
- || BookControls.getRow(context).getBoolean(BookControls.HAS_LAGGING_SOURCE)       ? ""
+            || BookControls.getRow(context).getBoolean(BookControls.HAS_LAGGING_SOURCE)
+        ? ""
         : suspendForOverdueCopies(context, "", Long.MAX_VALUE);
   }
 

@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import java.util.concurrent.Semaphore;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.ReadStatus;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;

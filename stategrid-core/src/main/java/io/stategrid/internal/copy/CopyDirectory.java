@@ -302,7 +302,8 @@ final class CopyDirectory {
     for (int i = 0; i < copies.size(); i++) {
       KnownCopy known = copies.get(i);
       if ((mustBeLive ? known.isLive() : known.isTrusted)
-          && (highest == null || (mustBeLive ? known.isBetterLeaderThan(highest) : known.outranks(highest)))) {
+          && (highest == null
+              || (mustBeLive ? known.isBetterLeaderThan(highest) : known.outranks(highest)))) {
         highest = known;
       }
     }

@@ -83,7 +83,9 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
     candidacy = new Candidacy(context, shortage);
     selector = new SuccessorSelector(context);
     fetchScheduler = new FetchScheduler(context, pool, reorderMeter::getHoldTimeNs);
-    election = new WriterElection(context, directory, layout, candidacy, shortage, selector, fetchScheduler);
+    election =
+        new WriterElection(
+            context, directory, layout, candidacy, shortage, selector, fetchScheduler);
     applyRole();
   }
 

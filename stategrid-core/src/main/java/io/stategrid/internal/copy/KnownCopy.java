@@ -102,8 +102,8 @@ final class KnownCopy {
   }
 
   /**
-   * Orders the live copies. Of two that lead, one whose file was deleted yields, because the other's
-   * writer may have started later, and then cannot map it.
+   * Orders the live copies. Of two that lead, one whose file was deleted yields, because the
+   * other's writer may have started later, and then cannot map it.
    */
   boolean isBetterLeaderThan(KnownCopy other) {
     return isListed != other.isListed && Math.min(term, other.term) > STANDBY_TERM

@@ -97,8 +97,8 @@ final class WriterElection {
 
   /**
    * Acts on the headers that the directory has just loaded. {@code isStalled} says that a read on
-   * this host has been refused by a copy whose writer was late, and {@code isLagging} that
-   * this has been frequent for seconds.
+   * this host has been refused by a copy whose writer was late, and {@code isLagging} that this has
+   * been frequent for seconds.
    */
   void updateRole(ClusterState state, boolean isStalled, boolean isLagging) {
     if (shortage.pollEnd(context.getNowNs())) {
@@ -121,15 +121,17 @@ final class WriterElection {
     }
   }
 
-  /** Gives up shared memory until it has room. If no sibling writes a copy, a private one follows. */
+  /**
+   * Gives up shared memory until it has room. If no sibling writes a copy, a private one follows.
+   */
   void onExhaustion(SharedMemoryException exception) {
     context.increment(Counter.SHARED_COPY_FAILURES);
     LOGGER.log(
         Level.WARNING,
         ("this member cannot write its host's copy in shared_memory_directory=%s: %s. Unless"
-                + " another member does, it keeps a private copy until there is room, which costs memory and CPU time"
-                + " in each process. Enlarge that file system (--shm-size in a container), or set"
-                + " local_copy=private")
+             + " another member does, it keeps a private copy until there is room, which costs"
+             + " memory and CPU time in each process. Enlarge that file system (--shm-size in a"
+             + " container), or set local_copy=private")
             .formatted(context.getConfig().getSharedMemoryDirectory(), exception.getMessage()));
     shortage.recordFailure(context.getNowNs());
     if (own != null && !own.isPrivate()) {
@@ -201,7 +203,8 @@ final class WriterElection {
     return Math.min(position, MAX_TAKEOVER_STEP_COUNT);
   }
 
-  private void followLeader(KnownCopy leader, ClusterState state, boolean isStalled, boolean isLagging) {
+  private void followLeader(
+      KnownCopy leader, ClusterState state, boolean isStalled, boolean isLagging) {
     candidacy.reportTo(leader.writerId);
     boolean isSuccessor = leader.successorId == context.getMemberId() && candidacy.isEligible();
     boolean shouldLead = (isCutOff(leader, state) || leader.isHandingOver) && isSuccessor;

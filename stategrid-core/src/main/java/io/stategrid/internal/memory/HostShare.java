@@ -15,8 +15,8 @@ import org.agrona.collections.LongHashSet;
 
 /**
  * Divides the budget for rows of a host, or of one of its cgroups, among the members in it. Each
- * keeps what it uses, and gets an equal part of the rest, so a process that joins takes nothing that
- * another one needs.
+ * keeps what it uses, and gets an equal part of the rest, so a process that joins takes nothing
+ * that another one needs.
  *
  * <pre>
  * ROW_USAGE: rowBytes i64, processId i64, overheadBytes i64, and to the end cgroupId i64
@@ -97,7 +97,10 @@ final class HostShare {
     countedProcessIds.add(machine.getProcessId());
     long sumBytes = 0;
     for (Neighbor neighbor : neighbors) {
-      sumBytes += neighbor.isIn(cgroupId) && countedProcessIds.add(neighbor.processId) ? neighbor.overheadBytes : 0;
+      sumBytes +=
+          neighbor.isIn(cgroupId) && countedProcessIds.add(neighbor.processId)
+              ? neighbor.overheadBytes
+              : 0;
     }
     return sumBytes;
   }
@@ -109,12 +112,13 @@ final class HostShare {
       sendTimeNs = context.getNowNs();
       sentBytes = rowBytes;
       for (Neighbor neighbor : neighbors) {
-        MessageWriter writer = context
-            .getWriter()
-            .begin(MessageType.ROW_USAGE)
-            .putLong(rowBytes)
-            .putLong(machine.getProcessId())
-            .putLong(overheadBytes);
+        MessageWriter writer =
+            context
+                .getWriter()
+                .begin(MessageType.ROW_USAGE)
+                .putLong(rowBytes)
+                .putLong(machine.getProcessId())
+                .putLong(overheadBytes);
         List<Cgroup> cgroups = machine.getCgroups();
         for (int index = 0; index < cgroups.size(); index++) {
           writer.putLong(cgroups.get(index).id());

@@ -194,7 +194,9 @@ public final class RowMemoryMonitor implements ProblemSource {
   private long computeContainerBudgetBytes(long containerBytes, long neighborOverheadBytes) {
     long minOverheadBytes =
         isOwner ? Math.min(reservedBytes + neighborOverheadBytes, containerBytes / 16 * 15) : 0;
-    return Math.max(0, containerBytes - Math.max(overheadBytes + neighborOverheadBytes, minOverheadBytes)) / 2;
+    return Math.max(
+            0, containerBytes - Math.max(overheadBytes + neighborOverheadBytes, minOverheadBytes))
+        / 2;
   }
 
   private long computeCgroupBudgetBytes(Cgroup cgroup) {
@@ -211,7 +213,8 @@ public final class RowMemoryMonitor implements ProblemSource {
     List<Cgroup> cgroups = machine.getCgroups();
     for (int index = 0; index < cgroups.size(); index++) {
       Cgroup cgroup = cgroups.get(index);
-      limitBytes = Math.min(limitBytes, computeShare(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
+      limitBytes =
+          Math.min(limitBytes, computeShare(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
     }
     return limitBytes;
   }
@@ -223,7 +226,9 @@ public final class RowMemoryMonitor implements ProblemSource {
   /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
   private long getProcessLimitBytes() {
     return Math.min(
-        configuredLimitBytes != null ? configuredLimitBytes : computeContainerBudgetBytes(machine.getContainerBytes(), 0),
+        configuredLimitBytes != null
+            ? configuredLimitBytes
+            : computeContainerBudgetBytes(machine.getContainerBytes(), 0),
         pool.getCapacities().poolLength() / 4 * 3);
   }
 
@@ -234,7 +239,8 @@ public final class RowMemoryMonitor implements ProblemSource {
         && getRowBytes() <= ownLimitBytes + ownLimitBytes / 2
         && fitsBesideOlderMembers(HostShare.WHOLE_HOST, getHostBudgetBytes())
         && machine.getCgroups().stream()
-            .allMatch(cgroup -> fitsBesideOlderMembers(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
+            .allMatch(
+                cgroup -> fitsBesideOlderMembers(cgroup.id(), computeCgroupBudgetBytes(cgroup)));
   }
 
   private boolean fitsBesideOlderMembers(long cgroupId, long budgetBytes) {

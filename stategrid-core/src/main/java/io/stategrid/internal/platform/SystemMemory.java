@@ -34,7 +34,8 @@ public final class SystemMemory implements MachineMemory {
   private final MemorySegment statistics = NativeMemory.ALLOCATOR.allocate(256);
   private final UnsafeBuffer text = new UnsafeBuffer(statistics.asByteBuffer());
   private final long hostBytes = readHostBytes();
-  private final List<Cgroup> cgroups = CgroupLimits.readLimitedCgroups(Path.of("/proc/self"), hostBytes);
+  private final List<Cgroup> cgroups =
+      CgroupLimits.readLimitedCgroups(Path.of("/proc/self"), hostBytes);
   private final long containerBytes =
       cgroups.stream()
           .mapToLong(Cgroup::limitBytes)

@@ -74,7 +74,8 @@ final class BlockedCollapseTest {
     try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(0))) {
       populator.awaitCollapse();
 
-      try (FilteredThread writer = new FilteredThread(() -> mapping.extendTo(2 * HUGE_PAGE_LENGTH))) {
+      try (FilteredThread writer =
+          new FilteredThread(() -> mapping.extendTo(2 * HUGE_PAGE_LENGTH))) {
         boolean hasGrown = writer.awaitEnd();
         populator.releaseCollapse();
         assertTrue(hasGrown);
@@ -90,7 +91,8 @@ final class BlockedCollapseTest {
       Thread.sleep(Duration.ofNanos(FileMapping.MAX_COLLAPSE_DURATION_NS).plusMillis(10));
     }
 
-    try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(HUGE_PAGE_LENGTH))) {
+    try (FilteredThread populator =
+        new FilteredThread(() -> mapping.populateHugePage(HUGE_PAGE_LENGTH))) {
       assertTrue(populator.awaitEnd());
     }
     assertEquals(2 * HUGE_PAGE_LENGTH, mapping.extendTo(0));

@@ -41,7 +41,9 @@ final class CgroupLimitsTest {
 
     Cgroup parent = createCgroup(slice, "1000");
     assertEquals(
-        leafLimit.endsWith("500") ? List.of(createCgroup(leaf, leafLimit), parent) : List.of(parent),
+        leafLimit.endsWith("500")
+            ? List.of(createCgroup(leaf, leafLimit), parent)
+            : List.of(parent),
         CgroupLimits.readLimitedCgroups(directory, HOST_BYTES));
   }
 
@@ -51,6 +53,7 @@ final class CgroupLimitsTest {
   }
 
   private static Cgroup createCgroup(Path cgroupDirectory, String limit) throws IOException {
-    return new Cgroup((long) Files.getAttribute(cgroupDirectory, "unix:ino"), Long.parseLong(limit));
+    return new Cgroup(
+        (long) Files.getAttribute(cgroupDirectory, "unix:ino"), Long.parseLong(limit));
   }
 }

@@ -81,8 +81,7 @@ final class BookChecker {
       long grantTimeNs = grantTimesNs.get(book.id);
       Await.waitUntil("the end of " + refusal, REFUSAL_TIMEOUT, () -> isGranting(book));
       assertTrue(
-          sourceProbe.readLagNumber(book.id)
-                  > endedLagNumbers.getOrDefault(book.id, 0L)
+          sourceProbe.readLagNumber(book.id) > endedLagNumbers.getOrDefault(book.id, 0L)
               || hasMemberFailed(book, grantTimeNs),
           refusal + " follows neither a notice of a lag nor a failure of the gateway's member");
     }

@@ -48,8 +48,9 @@ class RowMemoryTest {
   private static final long ROW_BYTES = 2 * (ROW_LENGTH + 161);
 
   /**
-   * One tick each: the entry reaches the backup, which applies it, then announces its usage, and the
-   * primary receives that. Such a row exceeds a simulated batch, so it is not deferred for longer.
+   * One tick each: the entry reaches the backup, which applies it, then announces its usage, and
+   * the primary receives that. Such a row exceeds a simulated batch, so it is not deferred for
+   * longer.
    */
   private static final Duration ANNOUNCEMENT_DELAY =
       Duration.ofNanos(4 * Capacities.SMALL.minTickIntervalNs());
@@ -148,8 +149,10 @@ class RowMemoryTest {
     cluster.runFor(ANNOUNCEMENT_DELAY);
 
     // The last insert began with the result before it. The owner had room after the older inserts.
-    long countedUntilNs = resultTimesNs.get(resultTimesNs.size() - 2) - ANNOUNCEMENT_DELAY.toNanos();
-    long uncountedRowCount = resultTimesNs.stream().filter(timeNs -> timeNs > countedUntilNs).count();
+    long countedUntilNs =
+        resultTimesNs.get(resultTimesNs.size() - 2) - ANNOUNCEMENT_DELAY.toNanos();
+    long uncountedRowCount =
+        resultTimesNs.stream().filter(timeNs -> timeNs > countedUntilNs).count();
     long usedBytes = getStatistic(smallest, "row_memory_bytes");
     assertTrue(
         MIB <= usedBytes && usedBytes < MIB + uncountedRowCount * ROW_BYTES,

@@ -3,8 +3,8 @@ package io.stategrid.cli.operator;
 import io.stategrid.MemberProblem;
 import io.stategrid.MemberProblem.Severity;
 import io.stategrid.PartitionInfo;
-import io.stategrid.internal.cluster.OperatorView;
 import io.stategrid.cli.operator.SurveyedMember.Contact;
+import io.stategrid.internal.cluster.OperatorView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -153,13 +153,19 @@ final class ClusterProblems {
   private static Problem describeAbsence(ClusterSurvey survey, SurveyedMember member) {
     String name = member.formatName();
     return switch (member.contact()) {
-      case EXITED -> new Problem("member_exited", false, name, "the process has exited, or another member has its address");
+      case EXITED ->
+          new Problem(
+              "member_exited",
+              false,
+              name,
+              "the process has exited, or another member has its address");
       case PORT_CLOSED ->
           new Problem(
               "member_exited",
               false,
               name,
-              "port closed: the process has exited, or a firewall rejects its packets. If it has exited, name it in 'stategrid stop --assume-exited'");
+              "port closed: the process has exited, or a firewall rejects its packets. If it has"
+                  + " exited, name it in 'stategrid stop --assume-exited'");
       case RESTARTED ->
           new Problem(
               "member_restarted",

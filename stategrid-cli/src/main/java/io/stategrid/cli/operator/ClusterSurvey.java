@@ -39,7 +39,7 @@ record ClusterSurvey(
     return new ClusterSurvey(
         view,
         List.copyOf(members),
- List.copyOf(closedClients),
+        List.copyOf(closedClients),
         view.status().partitions().stream()
             .map(partition ->
                 correctPartition(

@@ -54,8 +54,7 @@ final class ClusterSurveyor {
     view = connection.fetchView();
   }
 
-  static ClusterSurvey surveyCluster(ClusterConnection connection)
-      throws InterruptedException {
+  static ClusterSurvey surveyCluster(ClusterConnection connection) throws InterruptedException {
     ClusterSurveyor surveyor = new ClusterSurveyor(connection);
     long startNs = System.nanoTime();
     while (!surveyor.runRound()) {
@@ -187,17 +186,19 @@ final class ClusterSurveyor {
     for (RemovedMember member : listRemovedMembers()) {
       boolean isClosedClient =
           !member.ownPartitions() && closedAddresses.contains(member.address());
-      (isClosedClient ? closedClients : members).add(
-          describeMember(
-              member.memberId(),
-              member.hostName(),
-              member.address(),
-              null,
-              Duration.ofNanos(member.elapsedNs()),
-              closedAddresses));
+      (isClosedClient ? closedClients : members)
+          .add(
+              describeMember(
+                  member.memberId(),
+                  member.hostName(),
+                  member.address(),
+                  null,
+                  Duration.ofNanos(member.elapsedNs()),
+                  closedAddresses));
     }
     members.sort(Comparator.comparing(SurveyedMember::hostName));
-    return ClusterSurvey.createSurvey(view, members, closedClients, servedPartitionIds, laggingBackupIds);
+    return ClusterSurvey.createSurvey(
+        view, members, closedClients, servedPartitionIds, laggingBackupIds);
   }
 
   private boolean isListed(long memberId) {
@@ -217,7 +218,8 @@ final class ClusterSurveyor {
       // A member with another data directory has been admitted at this address.
       contact = Contact.EXITED;
       answer = null;
-    } else if (answer == null && (foreignAddresses.contains(address) || exitedMemberIds.contains(memberId))) {
+    } else if (answer == null
+        && (foreignAddresses.contains(address) || exitedMemberIds.contains(memberId))) {
       contact = Contact.EXITED;
     } else if (answer == null) {
       contact = closedAddresses.contains(address) ? Contact.PORT_CLOSED : Contact.SILENT;

@@ -126,7 +126,9 @@ class FailedClusterCommandsTest {
       while (cluster.members.getMember(0).getClusterStatus().members().size() == 4) {
         Thread.sleep(50);
       }
-      cluster.waitForOutput("3 members (0 down)", "status").assertContains("client", "--assume-exited");
+      cluster
+          .waitForOutput("3 members (0 down)", "status")
+          .assertContains("client", "--assume-exited");
 
       try (var _ = new DatagramSocket(address)) {
         cluster.runCommand("stop").assertMatches(1, "may still run: client");
@@ -135,7 +137,8 @@ class FailedClusterCommandsTest {
   }
 
   @Test
-  void stopSucceedsAfterKillThatMemberOfSameHostConfirms() throws IOException, InterruptedException {
+  void stopSucceedsAfterKillThatMemberOfSameHostConfirms()
+      throws IOException, InterruptedException {
     try (OperatedCluster cluster = new OperatedCluster(directory)) {
       GridConfig sibling = cluster.members.getConfig(0);
       Process client =
@@ -149,7 +152,8 @@ class FailedClusterCommandsTest {
                   "--set=partition_count=" + sibling.getPartitionCount(),
                   "--set=shared_memory_directory=" + sibling.getSharedMemoryDirectory(),
                   "--set=data_directory=" + directory.resolve("client"),
-                  "--set=bind_address=" + SettingParser.formatAddress(TestProcesses.findFreeAddresses(1).getFirst()))
+                  "--set=bind_address="
+                      + SettingParser.formatAddress(TestProcesses.findFreeAddresses(1).getFirst()))
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
               .start();
       try {
@@ -242,7 +246,8 @@ class FailedClusterCommandsTest {
   private static void waitForMemberCount(OperatedCluster cluster, int expectedCount)
       throws InterruptedException {
     for (int index = 0; index < 3; index++) {
-      while (cluster.members.getMember(index).getClusterStatus().members().size() != expectedCount) {
+      while (cluster.members.getMember(index).getClusterStatus().members().size()
+          != expectedCount) {
         Thread.sleep(50);
       }
     }

@@ -85,7 +85,8 @@ public record Assignment(
 
   /** Returns whether this row names the directory of {@code member}, or a set its former id. */
   boolean hasDirectoryOf(Member member) {
-    return hasNode(member.nodeId()) || getSetReplicas().stream().anyMatch(replica -> replica.nodeId() == member.formerNodeId());
+    return hasNode(member.nodeId())
+        || getSetReplicas().stream().anyMatch(replica -> replica.nodeId() == member.formerNodeId());
   }
 
   /** Returns this row with {@code isRepairDeferred} set to {@code isDeferred}. */

@@ -114,7 +114,8 @@ final class ClusterPlanner {
         new FailoverPlanner(state, detector, reports, placement.getTargets(), policy, changes);
     List<Assignment> assignments = new ArrayList<>(state.assignments());
 
-    boolean isUrgent = repairPartitions(assignments, failover, acceptedIds, wasAwaitingRestarts, nowNs);
+    boolean isUrgent =
+        repairPartitions(assignments, failover, acceptedIds, wasAwaitingRestarts, nowNs);
     if (failover.hasAcceptedLoss()) {
       state = state.withNewLossEpoch(localMemberId + state.version());
     }
@@ -172,8 +173,12 @@ final class ClusterPlanner {
         repaired = failover.planRepair(partitionId, assignment, newest, ageNs, isAwaitingRestarts);
       }
       hasRepaired |= repaired != null;
-      assignments.set(partitionId, repaired == null ? assignment.withRepairDeferred(
- wasAwaitingRestarts && failover.mayProveLog(partitionId, assignment, newest)) : repaired);
+      assignments.set(
+          partitionId,
+          repaired == null
+              ? assignment.withRepairDeferred(
+                  wasAwaitingRestarts && failover.mayProveLog(partitionId, assignment, newest))
+              : repaired);
     }
     return hasRepaired;
   }

@@ -203,7 +203,9 @@ final class FailoverPlanner {
             || assignment.getSetReplicas().stream()
                 .map(replica -> state.findHolder(replica.nodeId()))
                 .anyMatch(holder ->
-                    holder != null && isResponsive(holder) && !detector.hasConfirmedAdmission(holder)));
+                    holder != null
+                        && isResponsive(holder)
+                        && !detector.hasConfirmedAdmission(holder)));
   }
 
   /** Returns whether this plan lets a partition open without proof. */

@@ -129,9 +129,9 @@ final class WriterElection {
     LOGGER.log(
         Level.WARNING,
         ("this member cannot write its host's copy in shared_memory_directory=%s: %s. Unless"
-             + " another member does, it keeps a private copy until there is room, which costs"
-             + " memory and CPU time in each process. Enlarge that file system (--shm-size in a"
-             + " container), or set local_copy=private")
+                + " another member does, it keeps a private copy until there is room, which costs"
+                + " memory and CPU time in each process. Enlarge that file system (--shm-size in a"
+                + " container), or set local_copy=private")
             .formatted(context.getConfig().getSharedMemoryDirectory(), exception.getMessage()));
     shortage.recordFailure(context.getNowNs());
     if (own != null && !own.isPrivate()) {

@@ -80,7 +80,9 @@ final class RemovedMembers {
     members.forEach(this::detectExit);
     return Stream.concat(
             exitedMemberIds.stream(),
-            removals.stream().filter(Removal::hasExited).map(removal -> removal.member().memberId()))
+            removals.stream()
+                .filter(Removal::hasExited)
+                .map(removal -> removal.member().memberId()))
         .toList();
   }
 

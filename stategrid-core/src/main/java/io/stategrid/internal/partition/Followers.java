@@ -219,7 +219,8 @@ final class Followers {
   /**
    * Reports the followers that are silent, and those that have received {@code readyIndex}.
    *
-   * @param readySavedIndex what the primary had saved at {@code readyIndex}. A follower's disk is slow only if it is behind that.
+   * @param readySavedIndex what the primary had saved at {@code readyIndex}. A follower's disk is
+   *     slow only if it is behind that.
    */
   void collectReports(ReportSink sink, long readyIndex, long readySavedIndex) {
     int partitionId = replica.getPartitionId();

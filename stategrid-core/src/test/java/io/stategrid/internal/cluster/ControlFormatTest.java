@@ -125,7 +125,11 @@ final class ControlFormatTest {
       ReplicaSet proposed = new ReplicaSet(i + 1, new ReplicaId(-i, i), active.backups(), 1, true);
       assignments.add(
           new Assignment(
-              active, List.of(proposed), List.of(active.primary()), i % 8 == 0 ? null : new LogPosition(i, 1L << 40), i % 16 == 0));
+              active,
+              List.of(proposed),
+              List.of(active.primary()),
+              i % 8 == 0 ? null : new LogPosition(i, 1L << 40),
+              i % 16 == 0));
     }
     return new ClusterRecord(
         -5,

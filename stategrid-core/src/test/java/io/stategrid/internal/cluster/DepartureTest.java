@@ -107,7 +107,8 @@ final class DepartureTest {
     FakeCluster cluster = FakeCluster.startCluster(4, 1);
     cluster.processes.forEach(process -> process.snapshotDurationMs = 1_000);
     Node leaver = cluster.getCoordinator();
-    List<Node> others = cluster.processes.stream().filter(process -> !process.equals(leaver)).toList();
+    List<Node> others =
+        cluster.processes.stream().filter(process -> !process.equals(leaver)).toList();
     leaver.agent.requestLeave();
     cluster.runFor(500);
     assertTrue(cluster.countReplicas(leaver) > 0);

@@ -165,7 +165,8 @@ final class OwnerEligibilityTest {
     fixture.setDeclarations(registerVersions(version));
     started.forEach(Node::start);
     cluster.waitUntil(
-        () -> started.stream().allMatch(node -> cluster.getState().findMember(node.memberId) != null),
+        () ->
+            started.stream().allMatch(node -> cluster.getState().findMember(node.memberId) != null),
         5_000);
 
     cluster.waitUntil(
@@ -189,7 +190,8 @@ final class OwnerEligibilityTest {
 
     assertTrue(
         cluster.getStatus().getUnavailablePartitions().stream()
-            .anyMatch(partition -> partition.unavailableReason().startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)));
+            .anyMatch(partition ->
+                partition.unavailableReason().startsWith(OperatorView.POSSIBLE_LOSS_PREFIX)));
   }
 
   @ParameterizedTest

@@ -525,7 +525,9 @@ class DegradedHostTest {
       SimulatedProcess caller = grid.getReplicas().getLast();
       restarted.kill();
       grid.cluster.runFor(Duration.ofSeconds(1));
-      grid.cluster.getProcesses().forEach(each -> each.getDisk().setLatency(250_000_000, 250_000_001));
+      grid.cluster
+          .getProcesses()
+          .forEach(each -> each.getDisk().setLatency(250_000_000, 250_000_001));
       restarted.start();
       Row<CounterCluster.Counter> row = CounterCluster.newRow();
       row.set(new CounterCluster.Counter(1, ""));

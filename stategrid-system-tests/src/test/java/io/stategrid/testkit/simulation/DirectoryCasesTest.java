@@ -21,8 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Restored, copied, moved and erased data directories cost time, and never an update (I16). */
 final class DirectoryCasesTest {
@@ -373,7 +371,11 @@ final class DirectoryCasesTest {
       primary.kill();
       moved.moveToNewAddress();
       moved.start();
-      grid.cluster.runUntil(() -> moved.getClusterStatus().members().stream().anyMatch(member -> member.address().equals(moved.getAddress())), TIMEOUT);
+      grid.cluster.runUntil(
+          () ->
+              moved.getClusterStatus().members().stream()
+                  .anyMatch(member -> member.address().equals(moved.getAddress())),
+          TIMEOUT);
       moved.leave();
       primary.start();
       grid.cluster.runUntil(() -> !moved.isRunning(), TIMEOUT);

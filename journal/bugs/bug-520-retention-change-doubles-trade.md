@@ -27,3 +27,6 @@ My first `getMinExpiredAgeMs` took the history's first point at or after the exp
 
 **Tests.** `TradeExpiryTest`; in `ExecutionIdRetentionTest`, `idsFollowRetentionThatOperatorHasShortened` and `processorLearnsAgeOfTradesThatEarlierRetentionHasExpired`.
 `StatementTest.statementStartsAtCursorWhileTradesAreRetained` took a member's longer retention for proof that expired trades exist. It now sets each retention before the time passes.
+
+**Bug 644.** Further testing found that the horizon was compared with the venue's time as reported. With a clock 30 s ahead, a trade that had just expired was booked again. The measured lead of the source's clock is now subtracted.
+No lead is known for a source that has had no live report. The test is `TradeExpiryTest.tradeOfVenueWhoseClockIsAheadIsNotBookedTwice`.

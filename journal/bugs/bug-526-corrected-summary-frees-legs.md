@@ -7,12 +7,11 @@
 
 **Cause.** `SpreadLegs` compares the totals of an order's summaries with those of its legs. It counted only trades, while a correction lowers the open quantity too. And legs may precede their summary, so those that were booked again were credited to the next one.
 
-**Fix.** A correction that adds a quantity counts as a trade of that quantity, for a summary and for a leg. A summary starts new totals if the earlier ones were complete, and over 5 s old.
+**Fix.** A correction that adds a quantity counts as a trade of that quantity, for a summary and for a leg. Once a venue has lowered a leg of an order, each of its summaries starts new totals, unless the earlier ones are incomplete.
 
-Keeping the deficit of the busted legs across the statement would be exact for 527. But a venue that busts legs without their summary would then leave each later trade of the order incomplete. It was not built.
+My first fix of 527 discarded complete totals that were over 5 s old. Further testing showed that each trade renews that time, so the surplus lasted while the order traded (647).
+Keeping the deficit of the busted legs across the statement would be exact. But a venue that busts legs without their summary would then leave each later trade of the order incomplete. It was not built.
 
-**Still open.** If the next trade follows within 5 s of legs that were booked again, its legs are unreserved between its summary and their reports. No report tells those two cases apart. It is the README's row O27.
+**Cost.** After such a bust, legs that precede their summary leave it reserved until the next statement.
 
-**Cost.** Legs that precede their summary by over 5 s leave it reserved until the next statement.
-
-**Test.** `SpreadOrderTest.correctedSummaryStaysReservedUntilItsLegsAreCorrected` and `legsWithoutSummaryDoNotCompleteLaterTrade`. The tester's scripts pass on real processes, for a book and for a desk.
+**Test.** `SpreadOrderTest.correctedSummaryStaysReservedUntilItsLegsAreCorrected` and `legsThatAreBookedAgainCompleteNoLaterSummary`. The tester's scripts pass on real processes, for a book and for a desk.

@@ -9,4 +9,6 @@
 **Fix.** The trade processor stores the trade's time, or that of its booking, and the bust uses it. A trade of unknown time counts as before every cutoff.
 The time takes an unused field of the row, so rows do not grow. Earlier releases left 0 or a small counter there, which reads as such an unknown time.
 
+Further testing found that a time in microseconds was stored as given, and so never preceded a cutoff (642). An implausible time now counts as none.
+
 **Test.** `TradeTimesTest.importHaltsBookOnlyIfBustedTradeMayPrecedeCutoff`. The tester's script passes on real processes.

@@ -6,6 +6,9 @@
 
 **Cause.** A repetition kept the first run's time only if that run had confirmed the file, which an overwrite never does. So `now` moved past the fill.
 
-**Fix.** While a name is incomplete, each run "as of now" with the same positions has the time of the first. That also covers a first run that was refused. If a newer file has the same positions, the executions in between add up to nothing, so the earlier time is right for it too.
+**Fix.** While a name is incomplete, each run "as of now" with the same positions has the time of the first. That also covers a first run that was refused.
+
+**Bug 641, which that fix caused.** I had assumed that the executions between two files with the same positions add up to nothing. Further testing showed that this fails just when an overwrite is needed: the cluster has a wrong execution, which was then kept.
+A file that was written after the first run is either a copy or a newer statement. An execution between the two times is now added, and halts its book.
 
 **Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun`. The tester's script passes on real processes.

@@ -385,7 +385,7 @@ final class ReportedExecutions {
       ProcessorContext context, Row<BookSource> source, OrderReport report) {
     long horizonMs = expiry.getHorizonMs(context);
     boolean mayHaveExpired =
-        report.timeMs() < horizonMs
+        report.timeMs() - source.getLong(BookSource.CLOCK_LEAD_MS) < horizonMs
             && (source.getBoolean(BookSource.UPGRADED)
                 || BookSources.getFirstRegistrationMs(context) < horizonMs);
     return report.timeMs() >= source.getLong(BookSource.CUTOFF_MS)

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 
+import io.stategrid.BooleanField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -28,6 +29,8 @@ final class SpreadLegs {
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
    * @param bookingTimeMs the wall time at which a recent trade was last booked, or 0
    * @param deferralTimeMs the wall time at which a statement first found a leg missing, or 0
+   * @param hasBustedLeg whether the venue has lowered a leg. It may book that leg again without a
+   *     summary, so no leg counts for a later summary.
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Spread(
@@ -38,7 +41,8 @@ final class SpreadLegs {
       boolean incomplete,
       byte[] legs,
       long bookingTimeMs,
-      long deferralTimeMs) {}
+      long deferralTimeMs,
+      boolean hasBustedLeg) {}
 
   private record LegKey(long instrument, boolean isBuy) {}
 
@@ -53,6 +57,9 @@ final class SpreadLegs {
       TABLE.getSchema().getLongField("bookingTimeMs");
   private static final LongField<Spread> DEFERRAL_TIME_MS =
       TABLE.getSchema().getLongField("deferralTimeMs");
+
+  private static final BooleanField<Spread> HAS_BUSTED_LEG =
+      TABLE.getSchema().getBooleanField("hasBustedLeg");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
   private static final long LEG_TIMEOUT_MS = 5000;
@@ -84,11 +91,14 @@ final class SpreadLegs {
     // A correction adds to the legs what it adds to the summary, as another trade would.
     long addedQuantity =
         report.isAmendment() ? quantityChange * report.getSide() : report.tradeQuantity();
+    if (report.leg() && report.isAmendment() && addedQuantity < 0) {
+      row.setBoolean(HAS_BUSTED_LEG, true);
+    }
     if (report.isAmendment() ? addedQuantity <= 0 : report.type() != ReportType.TRADE) {
       return;
     }
-    if (report.isSummary() && hasOnlyOldTrades(context, row.get())) {
-      row.set(new Spread(0, 0, 0, row.getInt(LEG_COUNT), false, new byte[0], 0, 0));
+    if (report.isSummary() && row.getBoolean(HAS_BUSTED_LEG) && !row.get().incomplete()) {
+      row.set(new Spread(0, 0, 0, row.getInt(LEG_COUNT), false, new byte[0], 0, 0, true));
     }
     if (report.statementId() == 0) {
       order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
@@ -131,13 +141,6 @@ final class SpreadLegs {
         leg.toBuilder().setType(ReportType.TRADE).setOrder(orderId).build(),
         quantity);
     OrderRows.saveState(context, orderId, order);
-  }
-
-  /** Legs that are booked again after a bust have no summary, and must not complete a later one. */
-  private static boolean hasOnlyOldTrades(ProcessorContext context, Spread spread) {
-    return !spread.incomplete()
-        && spread.bookingTimeMs() != 0
-        && context.getWallTimeMs() - spread.bookingTimeMs() > LEG_TIMEOUT_MS;
   }
 
   private static int getLegCount(ProcessorContext context, String orderId) {
@@ -187,7 +190,11 @@ final class SpreadLegs {
           Math.max(order.getLong(OrderState.UPDATE_TIME_MS), waitStartMs));
       LegReservations.clearAmendments(context, orderId);
     } else {
+      boolean hasBustedLeg = row.getBoolean(HAS_BUSTED_LEG);
       releaseSummaries(context, orderId, order);
+      if (hasBustedLeg) {
+        row.setBoolean(HAS_BUSTED_LEG, true);
+      }
     }
   }
 
@@ -256,7 +263,8 @@ final class SpreadLegs {
             missingCount > 0,
             encodeLegs(legs),
             spread.bookingTimeMs(),
-            missingCount > 0 ? spread.deferralTimeMs() : 0));
+            missingCount > 0 ? spread.deferralTimeMs() : 0,
+            spread.hasBustedLeg()));
     return missingCount;
   }
 

@@ -130,7 +130,8 @@ final class TradeProcessors {
       trade.setLong(QUANTITY, quantity);
       trade.setBoolean(BOOKED, true);
       trade.setInt(ORDER_HASH, orderHash);
-      trade.setLong(TRADE_TIME_MS, timeMs != 0 ? timeMs : context.getWallTimeMs());
+      trade.setLong(
+          TRADE_TIME_MS, TradeTimes.selectTimeMs(context, timeMs, context.getWallTimeMs()));
     }
     BookRows.reportPosition(position, result);
     BookRows.finishUpdate(context, status, exposure, limit, result);
@@ -166,11 +167,11 @@ final class TradeProcessors {
       status = RiskStatus.UNKNOWN_TRADE;
     } else {
       long sequence = BookRows.getSequence(exposure, limit) + 1;
-      long timeMs = arguments.getLong(TradeArguments.TIME_MS);
       long tradeTimeMs =
-          timeMs != 0
-              ? timeMs
-              : Math.max(ImportCutoff.UNKNOWN_TIME_MS, trade.getLong(TRADE_TIME_MS));
+          TradeTimes.selectTimeMs(
+              context,
+              arguments.getLong(TradeArguments.TIME_MS),
+              Math.max(ImportCutoff.UNKNOWN_TIME_MS, trade.getLong(TRADE_TIME_MS)));
       ImportCutoff.recordUntimedExecution(
           context, instrument, Math.negateExact(quantity), tradeTimeMs);
       PositionRows.addTrade(

@@ -68,6 +68,11 @@ final class TradeTimes {
     return trade.timeMs() + (trade.timeMs() + lagMs <= context.getWallTimeMs() ? lagMs : 0);
   }
 
+  /** Returns {@code timeMs}, or {@code defaultTimeMs} if that is 0 or too far in the future. */
+  static long selectTimeMs(ProcessorContext context, long timeMs, long defaultTimeMs) {
+    return timeMs != 0 && isPlausible(context, timeMs, 0) ? timeMs : defaultTimeMs;
+  }
+
   /** Returns the latest time at which a trade can have happened. {@code grantTimeMs} may be 0. */
   static long getLatestTimeMs(ProcessorContext context, long timeMs, long grantTimeMs) {
     return isPlausible(context, timeMs, grantTimeMs)

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spread at a price of 1, which buys one leg at a mark of 11 and sells another at 10. */
 class SpreadOrderTest extends BookFixture {
@@ -105,26 +104,28 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
-  void legsWithoutSummaryDoNotCompleteLaterTrade() {
-    assertSummaryKeepsReservationAfterSurplusLegs(Duration.ofSeconds(6));
-  }
-
-  @Test
-  @ExpectedToFail("O27: legs that precede a summary by under 5 s may belong to it")
-  void legsWithoutSummaryDoNotCompleteNextTradeWithinSeconds() {
-    assertSummaryKeepsReservationAfterSurplusLegs(Duration.ofSeconds(1));
-  }
-
-  private void assertSummaryKeepsReservationAfterSurplusLegs(Duration delay) {
+  void legsThatAreBookedAgainCompleteNoLaterSummary() {
     reserveSpread(40);
-    applyReport(createLeg(SELL_LEG, "1", 10));
-    applyReport(createLeg(BUY_LEG, "1", 10));
-    book.advanceTime(delay);
-    WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
+    applySummary("1", 10, 30);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    applyReport(sale);
+    applyReport(purchase);
+    OrderReport saleBust = createBust(sale);
+    OrderReport purchaseBust = createBust(purchase);
+    applyReport(saleBust);
+    applyReport(purchaseBust);
+    reconcileBook(createStatus("a", 10, 30), sale, purchase, saleBust, purchaseBust);
 
-    applySummary("2", 10, 30);
+    for (int index = 2; index <= 3; index++) {
+      applyReport(createLeg(SELL_LEG, "leg" + index, 10));
+      applyReport(createLeg(BUY_LEG, "leg" + index, 10));
+      WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
 
-    assertEquals(before, controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
+      applySummary(Integer.toString(index), 10, 40 - 10L * index);
+
+      assertEquals(before, controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
+    }
   }
 
   @Test

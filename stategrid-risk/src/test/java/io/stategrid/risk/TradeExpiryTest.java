@@ -28,6 +28,17 @@ class TradeExpiryTest extends BookFixture {
   }
 
   @Test
+  void tradeOfVenueWhoseClockIsAheadIsNotBookedTwice() {
+    OrderReport early =
+        createTrade("b", "2", 5).toBuilder().setTimeMs(book.getWallTimeMs() + 30_000).build();
+    applyReport(early, 5, 0);
+    book.setExecutionRetention(Duration.ofSeconds(10));
+    book.advanceTime(Duration.ofSeconds(13));
+    applyStatement(early);
+    assertEquals(45, getQuantity(INSTRUMENT));
+  }
+
+  @Test
   void lengthenedRetentionBooksNoTradeTwice() {
     book.advanceTime(Duration.ofDays(8));
     book.setExecutionRetention(Duration.ofDays(14));

@@ -38,9 +38,9 @@ class TradeTimesTest extends BookFixture {
     assertEquals(APPLIED, checkBook());
   }
 
-  /** The trade is untimed, timed or unknown. Its bust has no time. */
+  /** The trade is untimed, timed, timed in microseconds or unknown. Its bust has no time. */
   @ParameterizedTest
-  @CsvSource({"0, true", "1, true", "-1, true", "0, false", "1, false"})
+  @CsvSource({"0, true", "1, true", "1000, true", "-1, true", "0, false", "1, false"})
   void importHaltsBookOnlyIfBustedTradeMayPrecedeCutoff(int timeFactor, boolean isBeforeCutoff) {
     long earlierTimeMs = book.getWallTimeMs();
     if (timeFactor >= 0) {

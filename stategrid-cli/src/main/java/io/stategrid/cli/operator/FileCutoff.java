@@ -39,6 +39,7 @@ final class FileCutoff {
   private Instant fileTime = Instant.MAX;
   private long exportStartTimeMs = Long.MAX_VALUE;
   private long exportEndTimeMs;
+  private long rewriteTimeMs;
   private Duration executionRetention = Duration.ZERO;
 
   FileCutoff(@Nullable String asOfText, boolean assumesFillsLogged) {
@@ -59,9 +60,9 @@ final class FileCutoff {
     exportEndTimeMs = endTimeMs;
   }
 
-  /** Returns {@code --as-of}, and the time until which an export may include later executions. */
+  /** Returns {@code --as-of}, and the time until which the file may include later executions. */
   AssumedCutoff getStatedCutoff() {
-    return new AssumedCutoff(getTimeMs(), exportEndTimeMs);
+    return new AssumedCutoff(getTimeMs(), Math.max(exportEndTimeMs, rewriteTimeMs));
   }
 
   void setExecutionRetention(Duration retention) {
@@ -94,6 +95,10 @@ final class FileCutoff {
         isStated && claim.cutoffMs() == (isExplicit ? asOf.toEpochMilli() : claim.startTimeMs());
     if (isSame) {
       asOf = Instant.ofEpochMilli(claim.cutoffMs());
+      if (!isExplicit && fileTime.isAfter(asOf.plus(FILE_TIME_PRECISION))) {
+        // It is a copy of the first run's file, or a newer one with the same positions.
+        rewriteTimeMs = Math.max(rewriteTimeMs, Math.min(getFileTimeMs(), getStartTimeMs()));
+      }
       startTime = isExplicit ? startTime : asOf;
       checkAge("Import a newer file with --overwrite");
     }

@@ -485,7 +485,7 @@ public final class ImportCommand extends ClusterCommand {
     if (!booksHaltedByCutoff.isEmpty()) {
       output.printf(
           "These books are halted: %s. An import halts a book if a trade before --as-of was amended"
-              + " after it, if an export may include a later one, or if later executions have"
+              + " after it, if the file may include a later one, or if later executions have"
               + " expired.%n",
           FileComparison.formatNames(new Registry(grid), booksHaltedByCutoff));
     }

@@ -23,6 +23,7 @@ import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -119,8 +120,10 @@ final class ExportStateTest {
     cluster.runCommand("get", 1, 8).assertMatches(0, "quantity=5 mark_price=50.0000");
   }
 
-  @Test
-  void repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun(boolean isRewritten)
+      throws IOException {
     Path file = writeFile("1,7,900,10,,");
     cluster
         .runCommandWithAction(
@@ -134,10 +137,14 @@ final class ExportStateTest {
             "--as-of=now")
         .assertMatches(2);
     bookTrade(cluster, System.currentTimeMillis() - 1);
+    if (isRewritten) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(1)));
+    }
 
     cluster.runCommand("import", file, "--overwrite", "--as-of=now").assertMatches(0);
 
     assertEquals(905, readPosition(cluster).quantity());
+    cluster.runCommand("reconcile").assertMatches(isRewritten ? 1 : 0);
   }
 
   @Test

@@ -11,4 +11,6 @@
 **Bug 641, which that fix caused.** I had assumed that the executions between two files with the same positions add up to nothing. Further testing showed that this fails just when an overwrite is needed: the cluster has a wrong execution, which was then kept.
 A file that was written after the first run is either a copy or a newer statement. An execution between the two times is now added, and halts its book.
 
+A refused run with other options in between discarded the first time (648). The row now keeps it until a run confirms or completes the file.
+
 **Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun`. The tester's script passes on real processes.

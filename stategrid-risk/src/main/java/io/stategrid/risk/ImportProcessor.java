@@ -88,11 +88,12 @@ final class ImportProcessor {
     boolean isResumed = !state.complete() && state.fileDigest() == step.fileDigest();
     long startTimeMs = isResumed ? state.loadStartTimeMs() : 0;
     // The same positions cannot include an execution after their first run "as of now".
-    boolean repeatsCurrentCutoff =
+    boolean hasCurrentCutoff =
         !state.complete()
             && state.positionDigest() == step.positionDigest()
             && state.cutoffMs() == state.startTimeMs()
-            && step.cutoffMs() == step.startTimeMs();
+            && state.startTimeMs() != 0;
+    boolean repeatsCurrentCutoff = hasCurrentCutoff && step.cutoffMs() == step.startTimeMs();
     ImportStep firstRun =
         (isResumed || repeatsCurrentCutoff) && state.startTimeMs() != 0
             ? step.withTimes(state.cutoffMs(), state.startTimeMs())
@@ -101,7 +102,7 @@ final class ImportProcessor {
         createState(
             context,
             isComplete,
-            firstRun,
+            hasCurrentCutoff ? step.withTimes(state.cutoffMs(), state.startTimeMs()) : firstRun,
             isComplete || isResumed ? step.fileDigest() : 0,
             startTimeMs));
     long elapsedMs = startTimeMs == 0 ? 0 : context.getPartitionTimeMs() - startTimeMs;

@@ -137,6 +137,7 @@ final class ExportStateTest {
             "--as-of=now")
         .assertMatches(2);
     bookTrade(cluster, System.currentTimeMillis() - 1);
+    cluster.runCommand("import", file, "--overwrite").assertMatches(2, "needs --as-of");
     if (isRewritten) {
       Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(1)));
     }

@@ -12,7 +12,7 @@ All three were real, and are fixed.
 | A member that copies no positions skipped the join's count of positions without a mark. | [590](bug-590-order-before-upgrade-count.md) |
 | `PendingCopies` compared 128 drop copies with every source in one update. | [591](bug-591-copies-exceed-row-limit.md) |
 
-Not tried on real processes: `LagMonitor` under a backlog, the fixes of O27 and O28, and the placement rule under saturation.
+Not tried on real processes: the fix of O28.
 
 ## From runs
 

@@ -165,10 +165,7 @@ class StatementCheckTest extends BookFixture {
     setCutoff(Duration.ZERO);
     OrderReport bust = createAmendment(ReportType.BUST, "3", "1", 6);
     applyReport(bust, 0, 0);
-    runInBook(context ->
-        context
-            .getRow(BookUpgradeTest.TRADES, SOURCE + "/" + TRADE_DATE + "/1")
-            .setBytes(TradeProcessors.VERSIONS, new byte[0], 0, 0));
+    removeVersions();
 
     if (hasMissedCorrection) {
       assertEquals(HALTED, applyStatement(trade, missed, correction, bust).status());
@@ -178,6 +175,31 @@ class StatementCheckTest extends BookFixture {
       reconcileBook(trade, correction, bust);
       assertHeadroom(LIMIT);
     }
+  }
+
+  @Test
+  @ExpectedToFail("550: the resent bust saves the versions, which lack the corrected quantity.")
+  void statementRepeatsResentBustOfCorrectedTradeThatRelease4HasBooked() {
+    applyMark(1, 1);
+    reconcileBook();
+    OrderReport trade = createTrade("a", "1", 10);
+    OrderReport correction = createAmendment(ReportType.CORRECTION, "2", "1", 6);
+    applyReport(trade, 10, 0);
+    applyReport(correction, 6, 0);
+    setCutoff(Duration.ZERO);
+    OrderReport bust = createAmendment(ReportType.BUST, "3", "1", 6);
+    applyReport(bust, 0, 0);
+    removeVersions();
+    applyReport(bust, 0, 0);
+
+    assertEquals(APPLIED, applyStatement(trade, correction, bust).status());
+  }
+
+  private void removeVersions() {
+    runInBook(context ->
+        context
+            .getRow(BookUpgradeTest.TRADES, SOURCE + "/" + TRADE_DATE + "/1")
+            .setBytes(TradeProcessors.VERSIONS, new byte[0], 0, 0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A venue resends a trade whose row has expired, after a change of the retention. */
 class TradeExpiryTest extends BookFixture {
@@ -60,6 +61,17 @@ class TradeExpiryTest extends BookFixture {
     book.advanceTime(Duration.ofDays(8));
     book.createBackup().run();
     book.setExecutionRetention(Duration.ofDays(14));
+    applyStatement(trade);
+    assertEquals(40, getQuantity(INSTRUMENT));
+  }
+
+  @Test
+  @ExpectedToFail("520: no row records the shorter retention, and a restore forgets what expired.")
+  void restoreAfterRetentionThatNoStepHasSeenBooksNoTradeTwice() {
+    book.setExecutionRetention(Duration.ofHours(1));
+    book.advanceTime(Duration.ofHours(2));
+    book.setExecutionRetention(RiskModel.DEFAULT_EXECUTION_RETENTION);
+    book.createBackup().run();
     applyStatement(trade);
     assertEquals(40, getQuantity(INSTRUMENT));
   }

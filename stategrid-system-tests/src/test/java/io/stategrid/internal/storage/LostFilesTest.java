@@ -3,6 +3,7 @@ package io.stategrid.internal.storage;
 import static io.stategrid.Durability.FSYNC;
 import static io.stategrid.Durability.PROCESS_CRASH;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,8 +71,21 @@ class LostFilesTest {
   @ValueSource(strings = {"manifest-0", FIRST_SEGMENT, LAST_SEGMENT})
   void stopsSavingWhenFileIsOverwrittenInPlace(String fileName) throws IOException {
     try (StorageProcess process = startWithEntries(FSYNC)) {
-      Files.write(root.resolve("data").resolve(fileName), new byte[100]);
+      Path file = root.resolve("data").resolve(fileName);
+      Files.write(file, new byte[100]);
 
+      // A write of the manifest that had already passed its check restores the file.
+      process.waitUntil(
+          "the overwritten file is reported",
+          () -> {
+            assertDoesNotThrow(() -> {
+              if (!Arrays.equals(new byte[100], Files.readAllBytes(file))) {
+                Files.write(file, new byte[100]);
+              }
+            });
+            return process.getProblems().stream()
+                .anyMatch(problem -> problem.kind() == MemberProblem.Kind.DATA_DIRECTORY_LOST);
+          });
       assertLost(process, fileName);
     }
   }

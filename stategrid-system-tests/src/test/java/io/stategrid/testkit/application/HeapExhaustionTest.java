@@ -5,6 +5,7 @@ import static io.stategrid.testkit.application.Counters.COUNTS;
 import static io.stategrid.testkit.application.Counters.VALUE;
 import static io.stategrid.testkit.application.Counters.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +59,7 @@ final class HeapExhaustionTest {
       UpdateSession session = grid.openSession(UPDATE_COUNT);
       Value<Count> amount = ADD.getArgumentSchema().newValue();
       amount.setLong(VALUE, 1);
+      long deadlineNs = System.nanoTime() + config.getUpdateTimeout().toNanos();
       for (int i = 0; i < UPDATE_COUNT; i++) {
         futures.add(grid.updateAsync(ADD, 1, new Count(1)));
         // A pause of this JVM looks like a slow processor, and causes back pressure.
@@ -66,7 +69,7 @@ final class HeapExhaustionTest {
       }
       fillHeap(1_500_000_000);
 
-      futures.forEach(future -> outcomes.add(future.join().outcome()));
+      futures.forEach(future -> outcomes.add(awaitOutcome(future, deadlineNs)));
       waitUntil(() ->
           session.poll(completion -> outcomes.add(completion.getOutcome())) >= 0
               && session.getInFlightCount() == 0);
@@ -88,6 +91,18 @@ final class HeapExhaustionTest {
       }
     }
 
+    /** A future fails if the heap has no room for its result at the end of the update timeout. */
+    private static Outcome awaitOutcome(
+        CompletableFuture<UpdateResult<Count>> future, long deadlineNs) {
+      try {
+        return future.join().outcome();
+      } catch (CompletionException exception) {
+        assertInstanceOf(OutOfMemoryError.class, exception.getCause());
+        assertTrue(System.nanoTime() - deadlineNs >= 0, "a future failed before its timeout");
+        return Outcome.UNKNOWN;
+      }
+    }
+
     private static void fillHeap(long durationNs) {
       long deadlineNs = System.nanoTime() + durationNs;
       for (int length = 1 << 20; System.nanoTime() - deadlineNs < 0; ) {
@@ -98,6 +113,8 @@ final class HeapExhaustionTest {
         }
       }
       RETAINED.clear();
+      // Otherwise the next allocation can still fail, when other threads' collections have just failed.
+      System.gc();
     }
   }
 }

@@ -223,6 +223,15 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |
 |  | [`OrderStateMatrixTest` failed once under load](bug-new-order-state-matrix-failure.md) |
 |  | [Leads after the work on speed](leads-after-speed-work.md) |
+| 545 | [An export omitted the firm's halt of a later book](bug-545-export-omits-firm-halt.md) |
+| 546 | [Importing an export undid a later tick of 0](bug-546-export-revives-invalid-mark.md) |
+| 552 | [An overwrite relaxed a halt, and a failed export deleted the limits file](bug-552-export-and-import-weaken-controls.md) |
+| 620 | [An overwrite with an old export renewed its FX rate](bug-620-overwrite-renews-old-fx-rate.md) |
+| 621 | [An export ignored the orders that an allowance covers](bug-621-export-ignores-allowance.md) |
+| 622 | [A row that was commented out with `#` was imported](bug-622-comment-row-is-imported.md) |
+| 623 | [`--derive-prices` gave a future no exposure](bug-623-derived-price-of-zero.md) |
+| 624 | [Two `audit` processes ran on copies of one archive](bug-624-two-audits-on-copies.md) |
+| 625 | [Open: resuming the firm clears a 0.4 book's own halt that starts with `firm: `](bug-625-own-halt-with-firm-prefix.md) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
 | 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |

@@ -63,6 +63,10 @@ record FirmGuard(long value, long detachVersion) {
         && !controls.getBoolean(BookControls.NEEDS_VERIFICATION);
   }
 
+  static boolean hasFlags(long value) {
+    return (value & FLAG_MASK) != 0;
+  }
+
   static boolean hasLimit(long value) {
     return (value & HAS_LIMIT) != 0;
   }

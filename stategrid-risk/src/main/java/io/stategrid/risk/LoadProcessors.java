@@ -256,15 +256,20 @@ final class LoadProcessors {
       return; // The file only repeats the price of the position's trade.
     }
     long exportedTimeMs = mode.markTimes().exportedTimeMs();
+    boolean keepsInvalidation =
+        exportedTimeMs != 0
+            && (mode.hasInvalidMarks()
+                ? Marks.isInvalidated(position)
+                : Marks.isInvalidatedSinceExport(context, position, price, mode.markTimes()));
     int writeSeconds =
-        exportedTimeMs == 0
-            ? 0
+        exportedTimeMs == 0 || keepsInvalidation
+            ? position.getInt(Position.MARK_WRITE_SECONDS)
             : Marks.findExportedWriteSeconds(context, position, price, exportedTimeMs);
     PositionRows.importPosition(context, position, quantity, price, sequence);
     if (exportedTimeMs != 0) {
       position.setInt(Position.MARK_WRITE_SECONDS, writeSeconds);
     }
-    if (mode.hasInvalidMarks()) {
+    if (mode.hasInvalidMarks() || keepsInvalidation) {
       position.setBoolean(Position.IMPORTED, false);
     }
     if (mode.hasUnmarkedPositions()

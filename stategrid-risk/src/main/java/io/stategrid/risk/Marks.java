@@ -115,6 +115,24 @@ final class Marks {
   }
 
   /**
+   * Returns whether a price of 0 has invalidated the mark after the export's start. If that time is
+   * unknown, any invalidation of the exported {@code price} counts.
+   */
+  static boolean isInvalidatedSinceExport(
+      ProcessorContext context, Row<Position> position, long price, MarkTimes times) {
+    return isInvalidated(position)
+        && (times.exportedTimeMs() == MarkTimes.UNKNOWN_TIME_MS
+            ? position.getLong(Position.MARK_PRICE) == price
+            : isWrittenSince(context, position, times.fileTimeMs() - 1000));
+  }
+
+  static boolean isInvalidated(Row<Position> position) {
+    return position.getInt(Position.MARK_WRITE_SECONDS) != 0
+        && !position.getBoolean(Position.TICKED)
+        && !position.getBoolean(Position.IMPORTED);
+  }
+
+  /**
    * Records that a tick or an import has published {@code price} now, and returns the position's
    * new mark price. A price of 0 invalidates the mark, and keeps the last price.
    */

@@ -147,7 +147,9 @@ final class RegistryProcessors {
       ProcessorContext context, Value<FxRate> arguments, Value<FxRate> result) {
     FxRate rate = arguments.get();
     Row<FxRate> row = getRateRow(context, rate.currency());
-    if (rate.timeMs() != FxRate.EXPIRED_TIME_MS) {
+    // A rate's time also orders it, so an older rate could be stored only as a renewed one.
+    boolean isSuperseded = rate.timeMs() < 0 && -rate.timeMs() <= row.get().timeMs();
+    if (rate.timeMs() != FxRate.EXPIRED_TIME_MS && !isSuperseded) {
       long setTimeMs =
           rate.timeMs() < 0
               ? Math.min(-rate.timeMs(), context.getWallTimeMs())

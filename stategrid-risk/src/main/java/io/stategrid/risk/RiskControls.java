@@ -133,6 +133,11 @@ public final class RiskControls {
     return row.getBoolean(BookControls.IS_DETACHED);
   }
 
+  /** Returns whether the firm has a halt or a limit, which also binds books without a listing. */
+  public boolean hasFirmRestrictions() {
+    return FirmGuard.hasFlags(grid.getClusterValue(FirmGuard.VALUE_NAME));
+  }
+
   /** Returns the desks that have a book. */
   public List<RiskScope> listDesks() {
     return Hierarchy.readHierarchy(grid).parents().keySet().stream()

@@ -1,5 +1,6 @@
 package io.stategrid.risk;
 
+import org.opentest4j.AssertionFailedError;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -119,6 +120,18 @@ class FirmControlsTest {
     controls.haltScope(FIRM, "second", false);
     controls.resumeScope(FIRM, "second");
     assertEquals(APPLIED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "625: the stored halt equals a copy of the firm's.",
+      withExceptions = AssertionFailedError.class)
+  void resumptionKeepsOwnHaltOfEarlierReleaseWithFirmPrefix() {
+    RiskScope book = RiskScope.ofBook(3);
+    HaltProcessor.changeHalt(firm.grid, book, HaltProcessor.Action.HALT, "firm: audit");
+    controls.haltScope(FIRM, "outage", false);
+    controls.resumeScope(FIRM, "outage");
+    assertEquals(RiskStatus.HALTED, firm.reserveDirectly(3));
   }
 
   @Test

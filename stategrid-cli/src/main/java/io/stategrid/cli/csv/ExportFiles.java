@@ -1,5 +1,8 @@
 package io.stategrid.cli.csv;
 
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,34 +15,50 @@ import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
-/** Replaces the files of an export, each completely or not at all, and durably. */
-public final class ExportFiles {
+/** Replaces the files of an export durably, and only once all of them are written. */
+public final class ExportFiles implements AutoCloseable {
   interface ContentWriter {
     void writeContent(OutputStream output) throws IOException;
   }
 
-  private ExportFiles() {}
+  private final SequencedMap<Path, Path> targetsByTemporaryFile = new LinkedHashMap<>();
 
-  public static void writeFile(Path file, byte[] content) throws IOException {
-    writeFile(file, output -> output.write(content));
+  /** Writes a temporary file, which {@link #replaceFiles} renames to {@code file}. */
+  public void addFile(Path file, byte[] content) throws IOException {
+    addFile(file, output -> output.write(content));
   }
 
-  /** Syncs the descriptor that has written the content, because another may miss a write error. */
-  static void writeFile(Path file, ContentWriter writer) throws IOException {
+  /**
+   * Returns the temporary file. Syncs the descriptor that has written the content, because another
+   * may miss a write error.
+   */
+  Path addFile(Path file, ContentWriter writer) throws IOException {
     boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
     if (exists && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " must be a regular file, or a link to one");
     }
     Path target = exists ? file.toRealPath() : file.toAbsolutePath();
     Path temporaryFile = Files.createTempFile(target.resolveSibling("."), ".export-", ".tmp");
-    try {
-      try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-        writer.writeContent(Channels.newOutputStream(channel));
-        channel.force(true);
-      }
-      Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
-      syncDirectory(target);
-    } finally {
+    targetsByTemporaryFile.put(temporaryFile, target);
+    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      writer.writeContent(Channels.newOutputStream(channel));
+      channel.force(true);
+    }
+    return temporaryFile;
+  }
+
+  /** Renames the added files, the first one last. */
+  public void replaceFiles() throws IOException {
+    for (Map.Entry<Path, Path> entry : targetsByTemporaryFile.reversed().entrySet()) {
+      Files.move(entry.getKey(), entry.getValue(), StandardCopyOption.ATOMIC_MOVE);
+      syncDirectory(entry.getValue());
+    }
+  }
+
+  /** Deletes the temporary files that are not renamed. */
+  @Override
+  public void close() throws IOException {
+    for (Path temporaryFile : targetsByTemporaryFile.keySet()) {
       Files.deleteIfExists(temporaryFile);
     }
   }

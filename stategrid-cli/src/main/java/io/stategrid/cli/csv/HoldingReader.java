@@ -454,6 +454,16 @@ final class HoldingReader {
           title,
           "may be in either currency, so a foreign instrument needs a price that matches it");
     }
+    if (derivesPrice
+        && value.value().signum() == 0
+        && value.quantity().signum() != 0
+        && (!isPriceMissing || check.isMarginedProduct(record))) {
+      throw fields.createError(
+          record,
+          title,
+          "would give the position no exposure; state its price, and its notional value or pass "
+              + title.formatIgnoreOption());
+    }
     // A broker gives values in the base currency, or in that of the price.
     boolean isLocal =
         value

@@ -25,6 +25,9 @@ final class PositionCheck {
               + " )?(?:eq|equity|equities|stk|stocks?|shares?)|etfs?|funds?|adr|reit|(?:fx"
               + " )?spot|fx|cash|position|long|buy");
 
+  private static final Pattern MARGINED_PRODUCT =
+      Pattern.compile("(?i)(?!.*option).*\\b(?:fut|futures?|fwd|forwards?|swaps?|cfds?)\\b.*");
+
   private final CsvLayout layout;
   private final FieldReader fields;
   private final List<ColumnTitle> checkedTitles;
@@ -147,10 +150,19 @@ final class PositionCheck {
 
   /** Returns whether the row says that it is a share, a fund or cash. */
   boolean isUnscaledProduct(CsvRecord record) {
+    return hasProductType(record, UNSCALED_PRODUCT);
+  }
+
+  /** Returns whether the row's product can have a market value of 0 at any price. */
+  boolean isMarginedProduct(CsvRecord record) {
+    return hasProductType(record, MARGINED_PRODUCT);
+  }
+
+  private boolean hasProductType(CsvRecord record, Pattern pattern) {
     return checkedTitles.stream()
         .anyMatch(title ->
             title.column() == Column.PRODUCT_TYPE
-                && UNSCALED_PRODUCT.matcher(CsvLayout.getField(record, title)).matches());
+                && pattern.matcher(CsvLayout.getField(record, title)).matches());
   }
 
   /** Data frame libraries write the row number into a first column without a title. */

@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.util.Objects;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.MarkTimes;
@@ -47,6 +48,8 @@ public final class PositionReader {
   private final TotalsCheck totalsCheck;
   private @Nullable CsvRecord firstRecord;
   private @Nullable CsvRecord lastRecord;
+  private @Nullable CsvRecord firstCommentRecord;
+  private long commentCount;
   private long rowCount;
 
   private PositionReader(CsvLayout layout, PositionFormat format, KnownNames known)
@@ -138,6 +141,7 @@ public final class PositionReader {
       throw new IllegalArgumentException(layout.file() + " has no rows below its header");
     }
     books.values().forEach(this::checkStateHasLimit);
+    checkComments();
     holdings.checkOptions();
     rowCurrencies.checkRates();
     holdings.getSubtotalCheck().checkRows(errors, hasTotalExposure || totalsCheck.hasTotalValue());
@@ -177,6 +181,11 @@ public final class PositionReader {
     }
     rowCount++;
     lastRecord = record;
+    String firstField = record.getField(0).strip();
+    if (!isExport && firstField.startsWith("#") && !FieldReader.isPlaceholder(firstField)) {
+      firstCommentRecord = Objects.requireNonNullElse(firstCommentRecord, record);
+      commentCount++;
+    }
     BookEntry entry = readBook(record);
     checkFieldCount(record);
     positionCheck.checkRow(record);
@@ -203,6 +212,16 @@ public final class PositionReader {
       throw new IllegalArgumentException(
           "book=%s has neither a position nor a limit on this line; if it begins the footer, pass --footer-rows"
               .formatted(names.formatBook(entry.book.getId())));
+    }
+  }
+
+  /** A label column whose every value starts with a number sign shows no comment. */
+  private void checkComments() {
+    if (firstCommentRecord != null
+        && (commentCount < rowCount || layout.titles().getFirst().column().isImported())) {
+      errors.addError(
+          firstCommentRecord,
+          "it starts with \"#\", so it may be a comment; remove the line, or write a name as =\"#NAME\"");
     }
   }
 

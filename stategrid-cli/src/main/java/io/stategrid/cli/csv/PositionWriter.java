@@ -45,13 +45,20 @@ public final class PositionWriter {
    * any book needs them. The file appears complete or not at all.
    */
   public static void writeFile(Path file, PositionFile content) throws IOException {
-    writeFile(file, content, 0);
+    try (ExportFiles files = new ExportFiles()) {
+      addFile(files, file, content, 0);
+      files.replaceFiles();
+    }
   }
 
-  /** {@code limitsChecksum} makes two exports differ if only their other limits or halts do. */
-  public static void writeFile(Path file, PositionFile content, long limitsChecksum)
+  /**
+   * Adds the position file to {@code files}, and returns its temporary path.
+   *
+   * @param limitsChecksum makes two exports differ if only their other limits or halts do
+   */
+  public static Path addFile(ExportFiles files, Path file, PositionFile content, long limitsChecksum)
       throws IOException {
-    ExportFiles.writeFile(
+    return files.addFile(
         file,
         output -> {
           CsvWriter writer = CsvWriter.builder().build(output);

@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import java.security.SecureRandom;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.internal.node.EmbeddedGrid;
@@ -51,6 +52,9 @@ public final class AuditCommand extends ClusterCommand {
   /** The cluster value with the {@link DecisionArchive#getId} of the cluster's only archive. */
   private static final String ARCHIVE_ID_NAME = "audit.archive";
 
+  /** The cluster value with the random id of the latest process. Copies share an archive's id. */
+  private static final String WRITER_ID_NAME = "audit.writer";
+
   private record Part(long routingKey, Batch batch, List<String> lines) {}
 
   @Parameters(paramLabel = "DIRECTORY", description = "Is created, or continued.")
@@ -68,6 +72,7 @@ public final class AuditCommand extends ClusterCommand {
   boolean isReplacement;
 
   private final Set<Integer> failedPartitionIds = new ConcurrentSkipListSet<>();
+  private final long writerId = new SecureRandom().nextLong();
   private Grid grid;
   private DecisionLog log;
   private DecisionFormat format;
@@ -91,6 +96,9 @@ public final class AuditCommand extends ClusterCommand {
             registeredId == archive.getId()
                 || grid.compareAndSetClusterValue(
                     ARCHIVE_ID_NAME, isReplacement ? registeredId : 0, archive.getId()));
+        checkWriter(
+            grid.compareAndSetClusterValue(
+                WRITER_ID_NAME, grid.getClusterValue(WRITER_ID_NAME), writerId));
         return archiveRecords(connection, output);
       }
     }
@@ -100,6 +108,14 @@ public final class AuditCommand extends ClusterCommand {
     if (!isRegistered) {
       throw new IllegalArgumentException(
           "the cluster's archive is another directory than %s, and two would each lack records; run 'stategrid audit' there, or pass --replace-archive"
+              .formatted(directory));
+    }
+  }
+
+  private void checkWriter(boolean isLatest) {
+    if (!isLatest) {
+      throw new IllegalArgumentException(
+          "another 'stategrid audit' has started on a copy of %s, and two would each lack records; run only one"
               .formatted(directory));
     }
   }
@@ -201,6 +217,7 @@ public final class AuditCommand extends ClusterCommand {
   /** Deletes records from the grid only after the sync of their lines. Empties its arguments. */
   private void moveRecords(List<String> lines, Map<Long, Cursor> cursors) throws IOException {
     checkRegistration(grid.getClusterValue(ARCHIVE_ID_NAME) == archive.getId());
+    checkWriter(grid.getClusterValue(WRITER_ID_NAME) == writerId);
     if (!lines.isEmpty()) {
       archive.appendLines(lines, cursors);
     }

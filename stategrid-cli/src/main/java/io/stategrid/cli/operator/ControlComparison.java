@@ -28,7 +28,7 @@ record ControlComparison(List<String> differences, boolean hasOtherDesk, boolean
       String storedValue = storedValues.get(entry.getKey());
       if (storedValue == null) {
         hasMissingValues = true;
-      } else if (!storedValue.equalsIgnoreCase(entry.getValue())) {
+      } else if (!storedValue.equalsIgnoreCase(entry.getValue()) && !isCoveredByAnyHalt(entry)) {
         differences.add(
             "%s is %s in the file, but %s in the cluster"
                 .formatted(entry.getKey(), entry.getValue(), storedValue));
@@ -36,6 +36,12 @@ record ControlComparison(List<String> differences, boolean hasOtherDesk, boolean
       }
     }
     return new ControlComparison(differences, hasOtherDesk, hasMissingValues);
+  }
+
+  /** A full halt in the cluster includes a reduce-only one with its reason. */
+  private static boolean isCoveredByAnyHalt(Map.Entry<String, String> entry) {
+    return entry.getValue().equals(ControlFile.REDUCE_ONLY_VALUE)
+        && !entry.getKey().endsWith(ControlFile.DESK_KEY_SUFFIX);
   }
 
   boolean isEqual() {

@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import java.util.function.Predicate;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
@@ -62,7 +63,11 @@ record ControlFile(
 
   /** The firm has an empty {@code desk}, and lists only the books without a desk. */
   record ParentEntry(
-      String desk, long netLimit, long grossLimit, List<String> books, List<Halt> halts) {}
+      String desk, long netLimit, long grossLimit, List<String> books, List<Halt> halts) {
+    boolean hasLimit() {
+      return Math.min(netLimit, grossLimit) != LimitChange.NO_LIMIT;
+    }
+  }
 
   /** What the exporting member must copy. */
   static final List<Table<?>> TABLES =
@@ -72,6 +77,9 @@ record ControlFile(
 
   /** Ends the key of a book's desk in {@link #listValues}. */
   static final String DESK_KEY_SUFFIX = ": desk";
+
+  /** The value of a reduce-only halt in {@link #listValues}. */
+  static final String REDUCE_ONLY_VALUE = "reduce-only";
 
   private static final int MAX_CHANGE_LENGTH = 500;
 
@@ -93,10 +101,14 @@ record ControlFile(
    * instant.
    */
   static ControlFile readCluster(Grid grid, List<Long> bookIds, List<Book> allBooks) {
+    return readParents(grid, allBooks).readBooks(grid, bookIds);
+  }
+
+  /** Works as {@link #readCluster} does, but reads no book's entry. */
+  static ControlFile readParents(Grid grid, List<Book> allBooks) {
     RiskControls controls = new RiskControls(grid);
     Registry registry = new Registry(grid);
     Set<Long> unassignedBooks = new LinkedHashSet<>(controls.listBooks(RiskScope.FIRM));
-    Set<Long> listedBooks = Set.copyOf(unassignedBooks);
     List<ParentEntry> parents = new ArrayList<>();
     for (RiskScope scope :
         Stream.of(controls.listDesks(), controls.listEmptyDesks(), List.of(RiskScope.FIRM))
@@ -114,12 +126,30 @@ record ControlFile(
                   .toList(),
               controls.listHalts(scope)));
     }
+    return new ControlFile(
+        0,
+        List.of(),
+        parents,
+        allBooks.stream()
+            .map(Book::getId)
+            .filter(controls::isDetached)
+            .map(registry::formatId)
+            .sorted()
+            .toList());
+  }
+
+  /** Returns this file with the entries of {@code bookIds}. */
+  ControlFile readBooks(Grid grid, List<Long> bookIds) {
+    RiskControls controls = new RiskControls(grid);
+    Registry registry = new Registry(grid);
+    Set<String> listedBooks =
+        parents.stream().flatMap(parent -> parent.books().stream()).collect(Collectors.toSet());
     List<BookEntry> books = new ArrayList<>();
     for (long book : bookIds) {
       List<Halt> halts = controls.listHalts(RiskScope.ofBook(book));
       // A book that has been removed from the hierarchy, or that has only some of its limits,
       // refuses orders. So its import stays halted.
-      if ((listedBooks.contains(book) || !controls.needsVerification(book))
+      if ((listedBooks.contains(registry.formatId(book)) || !controls.needsVerification(book))
           && halts.stream().noneMatch(halt -> halt.reason().equals(Halt.IMPORT_REASON))) {
         LimitUsage usage = controls.getUsage(RiskScope.ofBook(book));
         books.add(
@@ -135,16 +165,14 @@ record ControlFile(
                 halts));
       }
     }
-    return new ControlFile(
-        0,
-        books,
-        parents,
-        allBooks.stream()
-            .map(Book::getId)
-            .filter(controls::isDetached)
-            .map(registry::formatId)
-            .sorted()
-            .toList());
+    return new ControlFile(0, books, parents, detachedBooks);
+  }
+
+  /** Selects, by name, the books that a halt or a limit of the firm binds without a listing. */
+  Predicate<String> selectBooksBoundByFirm() {
+    ParentEntry firm = parents.getLast();
+    Set<String> exemptBooks = Set.copyOf(detachedBooks);
+    return name -> !firm.halts().isEmpty() || (firm.hasLimit() && !exemptBooks.contains(name));
   }
 
   /** Returns a digest of all values but the halts' times, with at most 10 digits. */
@@ -195,7 +223,7 @@ record ControlFile(
 
   private static void putHalts(Map<String, String> values, String scope, List<Halt> halts) {
     for (Halt halt : halts) {
-      values.put(scope + ": halt " + halt.reason(), halt.reduceOnly() ? "reduce-only" : "full");
+      values.put(scope + ": halt " + halt.reason(), halt.reduceOnly() ? REDUCE_ONLY_VALUE : "full");
     }
   }
 
@@ -205,8 +233,8 @@ record ControlFile(
     return readJson(getPath(positionFile), ControlFile.class, "detachedBooks");
   }
 
-  static void writeJson(Path path, Object content) throws IOException {
-    ExportFiles.writeFile(path, MAPPER.writeValueAsBytes(content));
+  static byte[] encodeJson(Object content) {
+    return MAPPER.writeValueAsBytes(content);
   }
 
   /**
@@ -234,10 +262,8 @@ record ControlFile(
     return positionChecksum == ExportFiles.computeChecksum(positionFile);
   }
 
-  void writeFile(Path positionFile) throws IOException {
-    writeJson(
-        getPath(positionFile),
-        new ControlFile(ExportFiles.computeChecksum(positionFile), books, parents, detachedBooks));
+  byte[] encodeFile(long checksum) {
+    return encodeJson(new ControlFile(checksum, books, parents, detachedBooks));
   }
 
   /**
@@ -305,7 +331,7 @@ record ControlFile(
     }
     divideList(members)
         .forEach(batch -> controls.changeLimits(scope, new LimitChange().addBooks(batch)));
-    if (Math.min(parent.netLimit(), parent.grossLimit()) != LimitChange.NO_LIMIT) {
+    if (parent.hasLimit()) {
       LimitChange change = new LimitChange();
       if (parent.netLimit() != LimitChange.NO_LIMIT) {
         change.setNetLimit(parent.netLimit());
@@ -318,12 +344,17 @@ record ControlFile(
     restoreHalts(controls, scope, parent.halts());
   }
 
-  /** The firm's halt sets its own copies in the books. */
+  /** A full halt stays full. The firm's halt sets its own copies in the books. */
   private static void restoreHalts(RiskControls controls, RiskScope scope, List<Halt> halts) {
+    Set<String> fullReasons =
+        controls.listHalts(scope).stream()
+            .filter(halt -> !halt.reduceOnly())
+            .map(Halt::reason)
+            .collect(Collectors.toSet());
     halts.stream()
         .filter(halt ->
             scope.kind() != RiskScope.Kind.BOOK || !halt.reason().startsWith(Halt.FIRM_PREFIX))
-        .forEach(halt -> controls.haltScope(scope, halt.reason(), halt.reduceOnly()));
+        .forEach(halt -> controls.haltScope(scope, halt.reason(), halt.reduceOnly() && !fullReasons.contains(halt.reason())));
   }
 
   private static RiskScope getScope(Registry registry, String desk) {

@@ -1,5 +1,7 @@
 package io.stategrid.cli.operator;
 
+import java.util.function.Predicate;
+import io.stategrid.cli.csv.ExportFiles;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
@@ -98,9 +100,16 @@ public final class ExportCommand extends ClusterCommand {
       endTime = Instant.now().plus(connection.getMaxReadSkew());
       awaitChecks(0);
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
+      ControlFile parents = ControlFile.readParents(grid, books);
+      Predicate<String> isBoundByFirm = parents.selectBooksBoundByFirm();
+      for (Book book : books) {
+        if (book.getLimit() != null && isBoundByFirm.test(file.names().formatBook(book.getId()))) {
+          book.setOtherLimits(true);
+        }
+      }
       List<Long> controlledBooks =
           books.stream().filter(Book::hasOtherLimits).map(Book::getId).toList();
-      ControlFile storedControls = ControlFile.readCluster(grid, controlledBooks, books);
+      ControlFile storedControls = parents.readBooks(grid, controlledBooks);
       controls =
           controlledBooks.isEmpty() && storedControls.listValues().isEmpty()
               ? null
@@ -121,11 +130,20 @@ public final class ExportCommand extends ClusterCommand {
             "A partition ran no update, so marks of unknown age are exported as invalid.");
       }
     }
-    try (var _ = startStep("Writing " + path)) {
-      // After a crash, the new positions must not have an earlier export's limits beside them.
-      Files.deleteIfExists(ControlFile.getPath(path));
-      PositionWriter.writeFile(path, file, controls == null ? 0 : controls.computeDigest());
-      MarkTimeFile.writeFile(path, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1);
+    try (var _ = startStep("Writing " + path);
+        ExportFiles files = new ExportFiles()) {
+      long checksum =
+          ExportFiles.computeChecksum(
+              PositionWriter.addFile(files, path, file, controls == null ? 0 : controls.computeDigest()));
+      files.addFile(
+          MarkTimeFile.getPath(path),
+          MarkTimeFile.encodeFile(checksum, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1));
+      if (controls == null) {
+        Files.deleteIfExists(ControlFile.getPath(path));
+      } else {
+        files.addFile(ControlFile.getPath(path), controls.encodeFile(checksum));
+      }
+      files.replaceFiles();
     }
     output.println("Exported " + file.describeTotals());
     output.printf("The export began at %s.%n", startTime.truncatedTo(ChronoUnit.MILLIS));
@@ -141,7 +159,6 @@ public final class ExportCommand extends ClusterCommand {
           incompleteCount);
     }
     if (controls != null) {
-      controls.writeFile(path);
       output.printf(
           "The hierarchy and the other limits and halts are in %s. Keep it beside the file.%n",
           ControlFile.getPath(path));

@@ -1,5 +1,8 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.risk.Halt;
+import io.stategrid.risk.RiskScope;
+import io.stategrid.risk.RiskControls;
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 
 import io.stategrid.Grid;
@@ -362,9 +365,19 @@ final class FileComparison {
       if (book.hasOtherLimits() && stored.hasOtherLimits) {
         controlledBooks.add(book.getId());
       }
+      if (book.hasOtherLimits() && !state.halted() && hasOnlyFirmHalts(stored)) {
+        state = state.withHalt(); // An earlier import has copied the firm's halt into the book.
+        book.setState(state);
+      }
       boolean mayAwaitLimits =
           options.isResumed() && storedLimit != null && storedLimit.halted() && !state.halted();
-      if (book.hasOtherLimits() && (!stored.hasOtherLimits || mayAwaitLimits)) {
+      // The flag may stand for more than the firm's halts and limits, until those are restored.
+      boolean hasStoredLimits =
+          stored.hasOtherLimits
+              || (options.wasComplete()
+                  && storedLimit != null
+                  && new RiskControls(grid).hasFirmRestrictions());
+      if (book.hasOtherLimits() && (!hasStoredLimits || mayAwaitLimits)) {
         booksLosingLimits.add(book.getId());
       }
       if (!book.hasStateValues()) {
@@ -409,6 +422,14 @@ final class FileComparison {
     }
   }
 
+  private boolean hasOnlyFirmHalts(StoredBook stored) {
+    return stored.limit != null
+        && stored.limit.halted()
+        && new RiskControls(grid)
+            .readHalts(RiskScope.ofBook(stored.id)).stream()
+                .allMatch(halt -> halt.reason().startsWith(Halt.FIRM_PREFIX));
+  }
+
   private void checkRateAge(Book book, int index, int maxMarkAgeSeconds) {
     long instrument = book.getInstrument(index);
     FxRate rate =
@@ -432,14 +453,15 @@ final class FileComparison {
     }
     if (state.hasOpenOrders()
         && (state.ordersChecksum() == 0
-            || state.ordersChecksum() != storedState.ordersChecksum())) {
+            || (state.ordersChecksum() != storedState.ordersChecksum()
+                && state.ordersChecksum() != stored.getEarlierReleaseState().ordersChecksum()))) {
       booksLosingOrders.add(stored.id);
     }
     if (state.hasExecutions()
         && (state.executionsChecksum() == 0
             || (state.executionsChecksum() != storedState.executionsChecksum()
                 && state.executionsChecksum()
-                    != stored.getStateWithoutUpgradeTime().executionsChecksum()))) {
+                    != stored.getEarlierReleaseState().executionsChecksum()))) {
       booksLosingExecutions.add(stored.id);
     }
     if (storedLimit != null) {

@@ -87,6 +87,11 @@ final class FileCutoff {
     return fileTime.toEpochMilli();
   }
 
+  /** Returns the file's last modification, or the start of its export. */
+  long getContentTimeMs() {
+    return Math.min(getFileTimeMs(), exportStartTimeMs);
+  }
+
   /**
    * Returns whether the first unfinished run had the same {@code --as-of}, and then takes its time.
    */
@@ -109,7 +114,7 @@ final class FileCutoff {
   AssumedCutoff assumeCutoff(long firstStartTimeMs) {
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(Math.min(getFileTimeMs(), exportStartTimeMs), earliestTimeMs, firstStartTimeMs),
+        Math.clamp(getContentTimeMs(), earliestTimeMs, firstStartTimeMs),
         firstStartTimeMs);
   }
 

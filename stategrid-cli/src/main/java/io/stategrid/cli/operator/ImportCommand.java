@@ -410,7 +410,7 @@ public final class ImportCommand extends ClusterCommand {
                 plan.claim().elapsedSeconds(),
                 cutoffMs,
                 assumedCutoff,
-                Math.min(cutoff.getFileTimeMs(), plan.claim().startTimeMs()));
+                Math.min(cutoff.getContentTimeMs(), plan.claim().startTimeMs()));
     if (cutoffMs != 0) {
       // Every quantity is replaced, even if another value has changed meanwhile.
       endReplacement(grid, run, plan.positionBooks(), output);

@@ -47,8 +47,7 @@ record MarkTimeFile(
     file.names().getExportedRateTimesMs().replaceAll(timesMsByCurrency::getOrDefault);
   }
 
-  static void writeFile(Path positionFile, PositionFile content, long startTimeMs, long endTimeMs)
-      throws IOException {
+  static byte[] encodeFile(long positionChecksum, PositionFile content, long startTimeMs, long endTimeMs) {
     Map<String, Long> timesMsByBook = new TreeMap<>();
     content.books().stream()
         .filter(book -> book.getExportedMarkTimeMs() != 0)
@@ -60,10 +59,9 @@ record MarkTimeFile(
         .names()
         .getRatesByCurrency()
         .forEach((currency, rate) -> timesMsByCurrency.put(currency, rate.timeMs()));
-    ControlFile.writeJson(
-        getPath(positionFile),
+    return ControlFile.encodeJson(
         new MarkTimeFile(
-            ExportFiles.computeChecksum(positionFile),
+            positionChecksum,
             startTimeMs,
             endTimeMs,
             timesMsByBook,

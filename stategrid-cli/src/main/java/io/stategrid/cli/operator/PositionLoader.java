@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.risk.FxRate;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.cli.csv.Book;
@@ -138,7 +139,15 @@ final class PositionLoader {
   /** A load that is repeated may follow later ones, so all terms precede the first position. */
   private void loadTerms() {
     Registry registry = new Registry(grid);
-    comparison.getNewRates().forEach(rate -> file.names().putRate(registry.setFxRate(rate)));
+    for (FxRate rate : comparison.getNewRates()) {
+      FxRate stored = registry.setFxRate(rate);
+      file.names().putRate(stored);
+      if (stored.rate() != rate.rate()) {
+        output.printf(
+            "currency=%s keeps the cluster's fx_rate=%s, which is newer than the export's.%n",
+            rate.currency(), stored.decodeRate().toPlainString());
+      }
+    }
     LoadWindow termsWindow = ImportRun.createWindow(grid);
     Map<Long, PositionTerms> terms = new HashMap<>();
     for (Book book : file.books()) {

@@ -1,5 +1,6 @@
 package io.stategrid.cli.operator;
 
+import io.stategrid.risk.Allowance;
 import io.stategrid.Grid;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
@@ -37,6 +38,7 @@ final class StoredBooks {
     BookExposure.TABLE,
     Position.TABLE,
     OpenOrder.TABLE,
+    Allowance.TABLE,
     NameEntry.TABLE,
     FxRate.TABLE,
     RiskControls.CONTROL_TABLE
@@ -51,6 +53,10 @@ final class StoredBooks {
     final List<String> orderIds = new ArrayList<>();
     boolean hasOtherLimits;
     private long orderDigest;
+
+    /** An allowance may cover orders that its holder has not recorded. */
+    private long allowanceDigest;
+
     private long fillDigest;
     private long updateIdDigest;
     private long upgradeTimeMs;
@@ -68,11 +74,11 @@ final class StoredBooks {
 
     BookState getState() {
       return BookState.fromRows(
-          limit, exposure, orderDigest, fillDigest + upgradeTimeMs, updateIdDigest);
+          limit, exposure, orderDigest + allowanceDigest, fillDigest + upgradeTimeMs, updateIdDigest);
     }
 
-    /** Returns the state as release 0.4 exported it. */
-    BookState getStateWithoutUpgradeTime() {
+    /** Returns the state as release 0.4 exported it, without allowances and the upgrade time. */
+    BookState getEarlierReleaseState() {
       return BookState.fromRows(limit, exposure, orderDigest, fillDigest, updateIdDigest);
     }
 
@@ -128,6 +134,11 @@ final class StoredBooks {
           OpenOrder.TABLE,
           (book, row) ->
               books.computeIfAbsent(book, StoredBook::new).addOrder(row.getStringKey(), row.get()));
+      scan.forEachRow(
+          Allowance.TABLE,
+          (book, row) ->
+              books.computeIfAbsent(book, StoredBook::new).allowanceDigest +=
+                  RiskModel.computeChecksum(row.getLongKey(), row.get().recordedOrderCount(), book));
       RiskControls.forEachControlledBook(
           scan, book -> books.computeIfAbsent(book, StoredBook::new).hasOtherLimits = true);
       Map<Long, Long> digestsByBook =

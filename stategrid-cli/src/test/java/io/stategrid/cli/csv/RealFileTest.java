@@ -1,5 +1,6 @@
 package io.stategrid.cli.csv;
 
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -134,6 +135,12 @@ class RealFileTest {
           @,Ccy,MV;1,A,100,10,EUR,1000;1,B,1,20,USD,20;1,Europe,,,USD,1120|--derive-prices;--base-currency=USD;--fx-rate=EUR=1.1|may be a subtotal
           @,Ccy,MV;1,A,1,10,USD,10;1,B,1,7,EUR,7;1,C,1,20,USD,20;1,USD,,,USD,30|--derive-prices;--base-currency=USD;--fx-rate=EUR=1.1|may be a subtotal
           @;1,7,1.5E+03,2||has an exponent
+          @;EQ,X,1,1;#EQ,Y,1,1||line 3: it starts with "#"
+          @;# EQ,X,1,1||line 2: it starts with "#"
+          Desk,@;A,1,X,1,1;#A,1,Y,1,1||line 3: it starts with "#"
+          @,Type,Multiplier,MV;1,ES,2,5000,Future,50,0|--derive-prices|would give the position no exposure
+          @,Type,Multiplier,MV;1,ES,2,,Future,50,0|--derive-prices|would give the position no exposure
+          @,MV;1,ES,2,5000,0.00|--derive-prices|would give the position no exposure
           @;1,#N/A,1,1||stands for a missing value
           @;1,X,0.00001,1||pass --quantity-decimal-places 8
           @;1,7,1,1.08345||pass --instrument-names
@@ -180,6 +187,18 @@ class RealFileTest {
       withExceptions = AssertionFailedError.class)
   void refusesLimitInThousandsThatFileDoesNotState() {
     assertThrows(IllegalArgumentException.class, () -> readText("@,limit;1,7,100,10,5000", null));
+  }
+
+  @Test
+  void readsNumberSignThatStartsNoComment() throws IOException {
+    assertEquals(
+        "1 X 1 1.0000 1.0000", describePositions(readText("Desk,@;#1,1,X,1,1", null)));
+    PositionFile file = readText("@;=\"#A\",X,1,1;B,X,1,1", null);
+    assertEquals(Set.of("#A", "B"), Set.copyOf(file.names().getBookNames()));
+    Path export = directory.resolve("export.csv");
+    PositionWriter.writeFile(export, file);
+    assertEquals(
+        2, PositionReader.readFile(export, new PositionFormat(), KnownNames.NONE).books().size());
   }
 
   @Test

@@ -222,6 +222,27 @@ class AuditCommandTest {
     cluster.runCommand("audit", archive, "--once").assertMatches(2, "another directory");
   }
 
+  @Test
+  void stopsOnceAnotherProcessArchivesToCopyOfItsDirectory() throws IOException {
+    Path copy = Files.createDirectory(archive.resolveSibling("copy"));
+    cluster.runCommand("audit", archive, "--once").assertMatches(0);
+    Files.copy(archive.resolve("checkpoint.properties"), copy.resolve("checkpoint.properties"));
+
+    cluster
+        .runCommandWithAction(
+            "Archiving to",
+            () -> {
+              cluster.runCommand("audit", copy, "--once").assertMatches(0);
+              reserveOrders(0, 3);
+            },
+            "audit",
+            archive,
+            "--once")
+        .assertMatches(2, "has started on a copy of");
+
+    cluster.runCommand("audit", copy, "--once").assertMatches(0, "Archived 3 records.");
+  }
+
   private void reserveOrders(int firstIndex, int endIndex) {
     IntStream.range(firstIndex, endIndex)
         .mapToObj(index ->

@@ -146,6 +146,20 @@ class ControlCommandsTest {
   }
 
   @Test
+  void overwriteKeepsFullHaltThatExportHasAsReduceOnly(@TempDir Path directory) {
+    Path export = directory.resolve("export.csv");
+    runCommand("halt --desk Equities --reason feed --reduce-only").assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    runCommand("halt --desk Equities --reason feed").assertMatches(0);
+    runCommand("set-limit --desk Equities --net 7").assertMatches(0);
+
+    cluster.runCommand("import", export, "--overwrite", "--as-of=now").assertMatches(0);
+
+    runCommand("limits --desk Equities")
+        .assertMatches(0, "net_limit=50000", "desk=Equities is halted");
+  }
+
+  @Test
   void importOfExportRestoresEmptyDeskFirmLimitAndDetachedBook(@TempDir Path directory)
       throws IOException {
     runCommand("set-limit --desk Equities --net 7").assertMatches(0);

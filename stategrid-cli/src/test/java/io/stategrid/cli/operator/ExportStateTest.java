@@ -1,5 +1,10 @@
 package io.stategrid.cli.operator;
 
+import java.util.UUID;
+import java.util.stream.Stream;
+import java.math.BigDecimal;
+import java.nio.file.attribute.FileTime;
+import io.stategrid.risk.OrderChecker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -89,6 +94,132 @@ final class ExportStateTest {
     assertTrue(clock.isMarkValid(readPosition(other), null, null));
     assertEquals(rate, new Registry(grid).findFxRate("EUR"));
     assertEquals(rate, new Registry(otherGrid).findFxRate("EUR"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void importOfExportKeepsLaterInvalidationOfMark(boolean hasMarkTimes) throws IOException {
+    cluster.runCommand("export", export).assertMatches(0);
+    if (!hasMarkTimes) {
+      Files.delete(MarkTimeFile.getPath(export));
+    }
+    grid.update(RiskModel.MARK, 1, new MarkArguments(7, 0, 1)).getValueOrThrow();
+    Files.setLastModifiedTime(export, FileTime.from(Instant.now().plusSeconds(5)));
+
+    cluster.runCommand("import", export).assertMatches(0);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder(cluster, 1));
+    cluster.runCommand("import", export, "--name=b", "--overwrite", "--as-of=now").assertMatches(0);
+    assertEquals(RiskStatus.NO_VALID_MARK, reserveOrder(cluster, 1));
+
+    cluster.runCommand("import", writeFile("1,7,100,10,,"), "--partial").assertMatches(0);
+    assertEquals(RiskStatus.APPLIED, reserveOrder(cluster, 1));
+  }
+
+  @Test
+  void importOfExportReplacesEarlierInvalidationOfMark() {
+    other.runCommand("set-limit", "--book=1", "--create", "--net=10000").assertMatches(0);
+    Grid otherGrid = other.members.getMember(0);
+    int writeSeconds =
+        (int) (MarkClock.readClock(otherGrid, 1).partitionTimeMs() / 1000) - MARK_AGE_SECONDS;
+    otherGrid
+        .put(
+            Position.TABLE,
+            1,
+            7,
+            new Position(0, 10_0000, 0, 0, 0, new byte[0], writeSeconds, false, false))
+        .getValueOrThrow();
+    cluster.runCommand("export", export).assertMatches(0);
+
+    other.runCommand("import", export, "--overwrite", "--as-of=now").assertMatches(0);
+
+    assertEquals(RiskStatus.APPLIED, reserveOrder(other, 1));
+  }
+
+  @Test
+  void overwriteWithExportKeepsLaterFxRate() {
+    cluster.runCommand("export", export).assertMatches(0);
+    Registry registry = new Registry(grid);
+    FxRate laterRate = registry.setFxRate(FxRate.of("EUR", BigDecimal.TWO));
+
+    cluster
+        .runCommand("import", export, "--overwrite", "--as-of=now")
+        .assertMatches(0, "currency=EUR keeps the cluster's fx_rate=2");
+
+    assertEquals(laterRate, registry.findFxRate("EUR"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"halt --firm --reason=outage, HALTED", "set-limit --firm --net=9, UNLISTED_BOOK"})
+  void bookThatOnlyFirmRestrictsRefusesOrdersThroughoutImport(String command, RiskStatus status)
+      throws IOException {
+    cluster.runCommand((Object[]) command.split(" ")).assertMatches(0);
+    cluster.runCommand("import", writeFile("2,7,100,10,10000,")).assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+
+    for (OperatedCluster target : List.of(other, cluster)) {
+      target
+          .runCommandWithAction(
+              "Positions: ",
+              () -> assertEquals(RiskStatus.HALTED, reserveOrder(target, 2)),
+              "import",
+              export)
+          .assertMatches(0);
+      target.runCommand("import", export).assertMatches(0);
+      assertEquals(status, reserveOrder(target, 2));
+      target.runCommand("resume", "--firm").assertMatches(0);
+      target.runCommand("set-limit", "--firm", "--net=none").assertMatches(0);
+      assertEquals(RiskStatus.APPLIED, reserveOrder(target, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"halt --firm --reason=outage", "set-limit --firm --net=9"})
+  void bookThatOnlyFirmRestrictsStaysHaltedWithoutLimitsFile(String command) throws IOException {
+    cluster.runCommand((Object[]) command.split(" ")).assertMatches(0);
+    cluster.runCommand("import", writeFile("2,7,100,10,10000,")).assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    Files.delete(ControlFile.getPath(export));
+
+    other.runCommand("import", export).assertMatches(0, "These books are halted");
+
+    assertEquals(RiskStatus.HALTED, reserveOrder(other, 2));
+  }
+
+  @Test
+  void failedExportKeepsFilesOfPreviousOne() throws IOException {
+    cluster.runCommand("halt", "--book=1", "--reason=news").assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    String positions = Files.readString(export);
+    String limits = Files.readString(ControlFile.getPath(export));
+    cluster.runCommand("halt", "--book=1", "--reason=margin").assertMatches(0);
+    Files.delete(MarkTimeFile.getPath(export));
+    Files.createDirectory(MarkTimeFile.getPath(export));
+
+    cluster.runCommand("export", export).assertMatches(2, "must be a regular file");
+
+    assertEquals(positions, Files.readString(export));
+    assertEquals(limits, Files.readString(ControlFile.getPath(export)));
+    try (Stream<Path> files = Files.list(directory)) {
+      assertTrue(files.noneMatch(file -> file.toString().endsWith(".tmp")));
+    }
+  }
+
+  @Test
+  void allowanceCountsAsOpenOrders() throws InterruptedException {
+    cluster.runCommand("set-limit", "--firm", "--add-books=1").assertMatches(0);
+    new OrderChecker(grid).openAllowance(1, "gateway-1", 2000_0000);
+    cluster.waitForOutput("state=active", "allowances");
+    cluster.runCommand("export", export).assertMatches(0);
+
+    cluster.runCommand("import", export).assertMatches(0);
+    other.runCommand("import", export).assertMatches(1, "--drop-orders-and-executions");
+    other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    assertEquals(RiskStatus.HALTED, reserveOrder(other, 1));
+  }
+
+  private static RiskStatus reserveOrder(OperatedCluster target, long book) {
+    OrderArguments order = new OrderArguments(7, 1, 10_0000, "order-" + UUID.randomUUID());
+    return target.members.getMember(0).update(RiskModel.RESERVE_ORDER, book, order).value().status();
   }
 
   @Test

@@ -47,7 +47,8 @@ public record FxRate(
   }
 
   /**
-   * Returns a copy that {@link Registry#setFxRate} stores as set at {@code wallTimeMs}, not now, unless the currency has a later rate.
+   * Returns a copy that {@link Registry#setFxRate} stores as set at {@code wallTimeMs}, not now,
+   * unless the currency has a later rate.
    */
   public FxRate createBackdatedCopy(long wallTimeMs) {
     return new FxRate(currency, rate, -wallTimeMs);

@@ -3,8 +3,8 @@ package io.stategrid.risk;
 /**
  * How old the marks of a file's book are. Both are wall times.
  *
- * @param fileTimeMs when the file was written or its export began, or 0 if unknown. Only a later tick outranks its
- *     price.
+ * @param fileTimeMs when the file was written or its export began, or 0 if unknown. Only a later
+ *     tick outranks its price.
  * @param exportedTimeMs when the oldest valid mark of an exported book was set; {@link
  *     #UNKNOWN_TIME_MS} for an export that does not say; 0 for any other file, whose marks are new
  */

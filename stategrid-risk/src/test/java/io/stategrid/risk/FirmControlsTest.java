@@ -1,6 +1,5 @@
 package io.stategrid.risk;
 
-import org.opentest4j.AssertionFailedError;
 import static io.stategrid.risk.InMemoryFirm.DESK;
 import static io.stategrid.risk.InMemoryFirm.LOW_LIMIT;
 import static io.stategrid.risk.InMemoryFirm.OTHER_DESK;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** What the hierarchy and the firm's halts bind, also after an outage or a loss. */
 @Timeout(60)

@@ -1,8 +1,5 @@
 package io.stategrid.cli.csv;
 
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -12,6 +9,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 

@@ -1,6 +1,5 @@
 package io.stategrid.cli.csv;
 
-import java.util.Objects;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.MarkTimes;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -221,7 +221,8 @@ public final class PositionReader {
         && (commentCount < rowCount || layout.titles().getFirst().column().isImported())) {
       errors.addError(
           firstCommentRecord,
-          "it starts with \"#\", so it may be a comment; remove the line, or write a name as =\"#NAME\"");
+          "it starts with \"#\", so it may be a comment; remove the line, or write a name as"
+              + " =\"#NAME\"");
     }
   }
 

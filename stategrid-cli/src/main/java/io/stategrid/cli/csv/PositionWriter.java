@@ -56,8 +56,8 @@ public final class PositionWriter {
    *
    * @param limitsChecksum makes two exports differ if only their other limits or halts do
    */
-  public static Path addFile(ExportFiles files, Path file, PositionFile content, long limitsChecksum)
-      throws IOException {
+  public static Path addFile(
+      ExportFiles files, Path file, PositionFile content, long limitsChecksum) throws IOException {
     return files.addFile(
         file,
         output -> {

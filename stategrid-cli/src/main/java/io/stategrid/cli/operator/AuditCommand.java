@@ -1,6 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.security.SecureRandom;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.internal.node.EmbeddedGrid;
@@ -14,6 +13,7 @@ import io.stategrid.risk.Registry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

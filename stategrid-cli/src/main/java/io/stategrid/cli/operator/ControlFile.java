@@ -1,6 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.util.function.Predicate;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -354,7 +354,9 @@ record ControlFile(
     halts.stream()
         .filter(halt ->
             scope.kind() != RiskScope.Kind.BOOK || !halt.reason().startsWith(Halt.FIRM_PREFIX))
-        .forEach(halt -> controls.haltScope(scope, halt.reason(), halt.reduceOnly() && !fullReasons.contains(halt.reason())));
+        .forEach(halt ->
+            controls.haltScope(
+                scope, halt.reason(), halt.reduceOnly() && !fullReasons.contains(halt.reason())));
   }
 
   private static RiskScope getScope(Registry registry, String desk) {

@@ -1,11 +1,10 @@
 package io.stategrid.cli.operator;
 
-import java.util.function.Predicate;
-import io.stategrid.cli.csv.ExportFiles;
 import io.stategrid.Grid;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
 import io.stategrid.cli.csv.BookState;
+import io.stategrid.cli.csv.ExportFiles;
 import io.stategrid.cli.csv.FileNames;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionWriter;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -134,10 +134,12 @@ public final class ExportCommand extends ClusterCommand {
         ExportFiles files = new ExportFiles()) {
       long checksum =
           ExportFiles.computeChecksum(
-              PositionWriter.addFile(files, path, file, controls == null ? 0 : controls.computeDigest()));
+              PositionWriter.addFile(
+                  files, path, file, controls == null ? 0 : controls.computeDigest()));
       files.addFile(
           MarkTimeFile.getPath(path),
-          MarkTimeFile.encodeFile(checksum, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1));
+          MarkTimeFile.encodeFile(
+              checksum, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1));
       if (controls == null) {
         Files.deleteIfExists(ControlFile.getPath(path));
       } else {

@@ -1,8 +1,5 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.risk.Halt;
-import io.stategrid.risk.RiskScope;
-import io.stategrid.risk.RiskControls;
 import static io.stategrid.cli.csv.PositionWriter.formatAmount;
 
 import io.stategrid.Grid;
@@ -15,9 +12,12 @@ import io.stategrid.risk.BookClaim;
 import io.stategrid.risk.BookLimit;
 import io.stategrid.risk.Firm;
 import io.stategrid.risk.FxRate;
+import io.stategrid.risk.Halt;
 import io.stategrid.risk.Instrument;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.RiskControls;
+import io.stategrid.risk.RiskScope;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -114,8 +114,7 @@ final class FileCutoff {
   AssumedCutoff assumeCutoff(long firstStartTimeMs) {
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(getContentTimeMs(), earliestTimeMs, firstStartTimeMs),
-        firstStartTimeMs);
+        Math.clamp(getContentTimeMs(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
   }
 
   /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */

@@ -47,7 +47,8 @@ record MarkTimeFile(
     file.names().getExportedRateTimesMs().replaceAll(timesMsByCurrency::getOrDefault);
   }
 
-  static byte[] encodeFile(long positionChecksum, PositionFile content, long startTimeMs, long endTimeMs) {
+  static byte[] encodeFile(
+      long positionChecksum, PositionFile content, long startTimeMs, long endTimeMs) {
     Map<String, Long> timesMsByBook = new TreeMap<>();
     content.books().stream()
         .filter(book -> book.getExportedMarkTimeMs() != 0)
@@ -61,10 +62,6 @@ record MarkTimeFile(
         .forEach((currency, rate) -> timesMsByCurrency.put(currency, rate.timeMs()));
     return ControlFile.encodeJson(
         new MarkTimeFile(
-            positionChecksum,
-            startTimeMs,
-            endTimeMs,
-            timesMsByBook,
-            timesMsByCurrency));
+            positionChecksum, startTimeMs, endTimeMs, timesMsByBook, timesMsByCurrency));
   }
 }

@@ -1,6 +1,5 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.risk.FxRate;
 import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.cli.csv.Book;
@@ -10,6 +9,7 @@ import io.stategrid.risk.AssumedCutoff;
 import io.stategrid.risk.BookArguments;
 import io.stategrid.risk.BookLoad;
 import io.stategrid.risk.Firm;
+import io.stategrid.risk.FxRate;
 import io.stategrid.risk.LoadArguments;
 import io.stategrid.risk.LoadResult;
 import io.stategrid.risk.MarkTimes;

@@ -1,10 +1,10 @@
 package io.stategrid.cli.operator;
 
-import io.stategrid.risk.Allowance;
 import io.stategrid.Grid;
 import io.stategrid.ScanResult;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.BookState;
+import io.stategrid.risk.Allowance;
 import io.stategrid.risk.AmountArguments;
 import io.stategrid.risk.BookExposure;
 import io.stategrid.risk.BookLimit;
@@ -74,7 +74,11 @@ final class StoredBooks {
 
     BookState getState() {
       return BookState.fromRows(
-          limit, exposure, orderDigest + allowanceDigest, fillDigest + upgradeTimeMs, updateIdDigest);
+          limit,
+          exposure,
+          orderDigest + allowanceDigest,
+          fillDigest + upgradeTimeMs,
+          updateIdDigest);
     }
 
     /** Returns the state as release 0.4 exported it, without allowances and the upgrade time. */
@@ -138,7 +142,8 @@ final class StoredBooks {
           Allowance.TABLE,
           (book, row) ->
               books.computeIfAbsent(book, StoredBook::new).allowanceDigest +=
-                  RiskModel.computeChecksum(row.getLongKey(), row.get().recordedOrderCount(), book));
+                  RiskModel.computeChecksum(
+                      row.getLongKey(), row.get().recordedOrderCount(), book));
       RiskControls.forEachControlledBook(
           scan, book -> books.computeIfAbsent(book, StoredBook::new).hasOtherLimits = true);
       Map<Long, Long> digestsByBook =

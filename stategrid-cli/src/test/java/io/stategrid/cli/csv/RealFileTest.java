@@ -1,6 +1,5 @@
 package io.stategrid.cli.csv;
 
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,8 +191,7 @@ class RealFileTest {
 
   @Test
   void readsNumberSignThatStartsNoComment() throws IOException {
-    assertEquals(
-        "1 X 1 1.0000 1.0000", describePositions(readText("Desk,@;#1,1,X,1,1", null)));
+    assertEquals("1 X 1 1.0000 1.0000", describePositions(readText("Desk,@;#1,1,X,1,1", null)));
     PositionFile file = readText("@;=\"#A\",X,1,1;B,X,1,1", null);
     assertEquals(Set.of("#A", "B"), Set.copyOf(file.names().getBookNames()));
     Path export = directory.resolve("export.csv");

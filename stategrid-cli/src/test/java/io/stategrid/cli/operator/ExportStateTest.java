@@ -1,10 +1,5 @@
 package io.stategrid.cli.operator;
 
-import java.util.UUID;
-import java.util.stream.Stream;
-import java.math.BigDecimal;
-import java.nio.file.attribute.FileTime;
-import io.stategrid.risk.OrderChecker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +13,7 @@ import io.stategrid.risk.FxRate;
 import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.MarkClock;
 import io.stategrid.risk.OrderArguments;
+import io.stategrid.risk.OrderChecker;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
@@ -26,11 +22,14 @@ import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.Statement;
 import io.stategrid.risk.TradeArguments;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,7 +218,12 @@ final class ExportStateTest {
 
   private static RiskStatus reserveOrder(OperatedCluster target, long book) {
     OrderArguments order = new OrderArguments(7, 1, 10_0000, "order-" + UUID.randomUUID());
-    return target.members.getMember(0).update(RiskModel.RESERVE_ORDER, book, order).value().status();
+    return target
+        .members
+        .getMember(0)
+        .update(RiskModel.RESERVE_ORDER, book, order)
+        .value()
+        .status();
   }
 
   @Test

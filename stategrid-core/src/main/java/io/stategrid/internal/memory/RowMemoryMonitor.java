@@ -191,17 +191,16 @@ public final class RowMemoryMonitor implements ProblemSource {
    * An owner cannot give up rows when its heap grows later, so its maximum heap counts in advance.
    * A maximum that exceeds the container must still leave room for some rows.
    */
-  private long computeContainerBudgetBytes(long containerBytes, long neighborOverheadBytes) {
-    long minOverheadBytes =
-        isOwner ? Math.min(reservedBytes + neighborOverheadBytes, containerBytes / 16 * 15) : 0;
-    return Math.max(
-            0, containerBytes - Math.max(overheadBytes + neighborOverheadBytes, minOverheadBytes))
-        / 2;
+  private long getContainerBudgetBytes() {
+    long containerBytes = machine.getContainerBytes();
+    long minOverheadBytes = isOwner ? Math.min(reservedBytes, containerBytes / 16 * 15) : 0;
+    return Math.max(0, containerBytes - Math.max(overheadBytes, minOverheadBytes)) / 2;
   }
 
+  /** As on the host, only resident memory counts, so every member computes the same budget. */
   private long computeCgroupBudgetBytes(Cgroup cgroup) {
-    return computeContainerBudgetBytes(
-        cgroup.limitBytes(), hostShare.sumNeighborOverheadBytes(cgroup.id()));
+    long cgroupOverheadBytes = overheadBytes + hostShare.sumNeighborOverheadBytes(cgroup.id());
+    return Math.max(0, cgroup.limitBytes() - cgroupOverheadBytes) / 2;
   }
 
   private long getLimitBytes() {
@@ -228,7 +227,7 @@ public final class RowMemoryMonitor implements ProblemSource {
     return Math.min(
         configuredLimitBytes != null
             ? configuredLimitBytes
-            : computeContainerBudgetBytes(machine.getContainerBytes(), 0),
+            : getContainerBudgetBytes(),
         pool.getCapacities().poolLength() / 4 * 3);
   }
 

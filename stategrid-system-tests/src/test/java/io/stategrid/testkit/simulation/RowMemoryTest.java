@@ -282,6 +282,33 @@ class RowMemoryTest {
     }
   }
 
+  /** At 160 MiB, the limit is the minimum of 1/32 of the cgroup. At 140 MiB, it is above that. */
+  @ParameterizedTest
+  @CsvSource({"160, 5", "140, 10"})
+  void clientThatJoinsCgroupWithFreeMemoryLeavesLimitOfOwner(long reservedMib, long expectedMib) {
+    try (CounterCluster grid = new CounterCluster(3)) {
+      SimulatedProcess owner = grid.getPrimary();
+      owner.getMemory().setContainerBytes(160 * MIB);
+      owner.getMemory().setReservedBytes(reservedMib * MIB);
+      CounterCluster.Counter value = new CounterCluster.Counter(0, "x".repeat(10_000));
+      for (int key = 2; key < 182; key++) {
+        grid.submitWrite(owner, key, value);
+        grid.cluster.runFor(Duration.ofMillis(2));
+      }
+      assertEquals(expectedMib * MIB, getStatistic(owner, "row_memory_limit_bytes"));
+
+      SimulatedProcess client = owner.getHost().addProcess();
+      client.getMemory().setContainerBytes(160 * MIB);
+      client.getMemory().setResidentBytes(20 * MIB);
+      grid.cluster.startAll();
+      grid.cluster.runFor(Duration.ofSeconds(3));
+
+      assertEquals(expectedMib * MIB, getStatistic(owner, "row_memory_limit_bytes"));
+      assertEquals(
+          Outcome.APPLIED, owner.getClient().write(182, CounterCluster.newRow()).outcome());
+    }
+  }
+
   @Test
   void processWithoutRowsLeavesNeighborWhatItUses() {
     try (SimulatedCluster shared =

@@ -218,6 +218,8 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
 | 600 | [A host with a wrong MTU is removed, because its heartbeats are too long](bug-600-long-heartbeats-exceed-mtu.md) |
 | 601 | [A slow host delays the others' updates for over 500 ms](bug-601-slow-host-exceeds-bound.md) |
+| 610 | [The pauses of a member with a private copy stalled its host](bug-290-private-copy-stale.md) |
+| 611 | [A client that joined an owner's cgroup made the owner full](bug-611-joiner-lowers-owner-limit.md) |
 | O134 to O154 | [The tests that release 0.4 had loosened](loosened-tests-of-0.4.md) |
 |  | [One error ended the maintenance of every allowance of a process](bug-new-allowance-thread-ends.md) |
 |  | [Late writers make their host import its copy again](bug-late-writers-start-imports.md) |

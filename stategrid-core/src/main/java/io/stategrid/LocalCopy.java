@@ -4,9 +4,6 @@ package io.stategrid;
 public enum LocalCopy {
   /** In shared memory: one process of the host writes it, and all of them read it. */
   SHARED,
-  /**
-   * In this process's own memory. It also relays for its host, so that no pause of a sibling with
-   * the shared copy makes its reads stale.
-   */
+  /** In this process's own memory, so that no other process's pause makes its reads stale. */
   PRIVATE
 }

@@ -199,9 +199,9 @@ public final class CopyWriter {
 
   /**
    * Reports the partitions whose frames have stopped, so that a mute primary is replaced, and
-   * whether most frames are late here, so that this host gets no primary role.
+   * if {@code representsHost}, whether most frames are late here, so that this host gets no primary role.
    */
-  void collectReports(ReportSink sink) {
+  void collectReports(ReportSink sink, boolean representsHost) {
     if (context.getNowNs() >= nextOverdueSurveyNs) {
       nextOverdueSurveyNs = context.getNowNs() + OVERDUE_SURVEY_INTERVAL_NS;
       for (FrameAgeMonitor monitor : monitors.values()) {
@@ -209,7 +209,9 @@ public final class CopyWriter {
       }
       overduePercent = overdueMedian.takeMedian();
     }
-    Symptom.STALLS.addReport(sink, overduePercent);
+    if (representsHost) {
+      Symptom.STALLS.addReport(sink, overduePercent);
+    }
     for (int partitionId = 0; partitionId < copies.length; partitionId++) {
       if (copies[partitionId].getStallMonitor().hasSilentPrimary()) {
         sink.addReport(ReportKind.FRAMES_MISSING, partitionId, 0, 0, 0);

@@ -286,7 +286,8 @@ public final class HostCopy implements CopyUsage, AutoCloseable {
 
   public void collectReports(ReportSink sink) {
     if (writer != null && !isStandby()) {
-      writer.collectReports(sink);
+      // The pauses of a non-owner with a private copy delay no other process of its host.
+      writer.collectReports(sink, !hasPrivateCopy() || candidacy.isOwner());
     }
   }
 

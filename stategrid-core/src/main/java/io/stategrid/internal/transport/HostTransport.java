@@ -2,7 +2,6 @@ package io.stategrid.internal.transport;
 
 import io.stategrid.FanOut;
 import io.stategrid.GridConfig;
-import io.stategrid.LocalCopy;
 import io.stategrid.internal.clock.Clock;
 import io.stategrid.internal.clock.ClockBounds;
 import io.stategrid.internal.platform.DatagramEndpoint;
@@ -97,7 +96,6 @@ public final class HostTransport implements Transport {
     linkSurvey = new LinkSurvey(peers);
     rings = new SiblingRings(context, hostRings);
     election = new RelayElection(memberId, rings, pollTimeNs);
-    election.setPrivateCopy(config.getLocalCopy() == LocalCopy.PRIVATE);
     hostStates = new HostStateExchange(peers, rings);
     PacketWriter writer = new PacketWriter(context, election, router);
     prober = new HostProber(peers, router, writer, counters);

@@ -16,11 +16,10 @@ final class RelayElection {
   private static final int INCUMBENT = 1;
   private static final int PREFERRED = 2;
   private static final int DEDICATED = 4;
-  private static final int PRIVATE_COPY = 8;
-  private static final int UNSATURATED = 16;
-  private static final int UNPAUSED = 32;
-  private static final int CONNECTED = 64;
-  private static final int HAS_PEERS = 128;
+  private static final int UNSATURATED = 8;
+  private static final int UNPAUSED = 16;
+  private static final int CONNECTED = 32;
+  private static final int HAS_PEERS = 64;
   private static final long MIN_TIMEOUT_NS = 5_000_000;
 
   private static final int MIN_TIMEOUT_TICK_COUNT = 2;
@@ -132,11 +131,6 @@ final class RelayElection {
 
   void setDedicated(boolean isDedicated) {
     setStatus(DEDICATED, isDedicated);
-  }
-
-  /** A process with {@code local_copy=private} relays, so that no sibling delays its frames. */
-  void setPrivateCopy(boolean hasPrivateCopy) {
-    setStatus(PRIVATE_COPY, hasPrivateCopy);
   }
 
   void setAvoided(boolean isAvoided) {

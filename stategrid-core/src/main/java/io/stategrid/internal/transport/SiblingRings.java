@@ -17,8 +17,8 @@ import org.agrona.DirectBuffer;
  * sleep in its heartbeat, it is woken by an empty datagram, once for each sleep.
  *
  * <pre>
- * heartbeat status: bits 0 to 7 RelayElection, bit 8 hasOnlyDirectRoutes, bit 9 isLoaded,
- *                   bits 10 to 30 sleepNumber (0 = awake)
+ * heartbeat status: bits 0 to 6 RelayElection, bit 7 hasOnlyDirectRoutes, bit 8 isLoaded,
+ *                   bits 9 to 30 sleepNumber (0 = awake)
  * </pre>
  */
 final class SiblingRings {
@@ -43,9 +43,9 @@ final class SiblingRings {
   /** Added to the type of a broadcast that only the readers of the change stream need. */
   static final int STREAM_FLAG = 8;
 
-  private static final int DIRECT_ROUTES = 1 << 8;
-  private static final int LOADED = 1 << 9;
-  private static final int SLEEP_NUMBER_SHIFT = 10;
+  private static final int DIRECT_ROUTES = 1 << 7;
+  private static final int LOADED = 1 << 8;
+  private static final int SLEEP_NUMBER_SHIFT = 9;
   private static final int MAX_SLEEP_NUMBER = Integer.MAX_VALUE >> SLEEP_NUMBER_SHIFT;
   private static final byte[] NO_BYTES = {};
   private static final int POLL_BYTE_LIMIT = 2 << 20;

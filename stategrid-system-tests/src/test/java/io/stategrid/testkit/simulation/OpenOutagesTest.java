@@ -92,29 +92,60 @@ class OpenOutagesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 290: the frames of a private copy pass through the host's relay",
+      withExceptions = AssertionFailedError.class)
   void privateCopyStaysFreshWhileSiblingPauses() {
-    assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy.SHARED);
+    try (CounterCluster grid = createCluster(3)) {
+      configurer = config -> config.setOwnPartitions(false);
+      SimulatedProcess relay = startProcess(grid, grid.cluster.addHost(0));
+      configurer = configurer.andThen(config -> config.setLocalCopy(LocalCopy.PRIVATE));
+      SimulatedProcess reader = startProcess(grid, relay.getHost());
+
+      relay.pause(300_000_000);
+      grid.cluster.runFor(Duration.ofMillis(10));
+
+      assertEquals(ReadStatus.ABSENT, reader.getClient().tryRead(KEY, newRow()));
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 290: only one of a host's members with a private copy is its relay",
-      withExceptions = AssertionFailedError.class)
-  void privateCopyStaysFreshWhileSiblingWithPrivateCopyPauses() {
-    assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy.PRIVATE);
+  void sharedCopyStaysFreshWhileSiblingWithPrivateCopyPauses() {
+    try (CounterCluster grid = createCluster(3)) {
+      configurer = config -> config.setOwnPartitions(false);
+      SimulatedProcess reader = startProcess(grid, grid.cluster.addHost(0));
+      configurer = configurer.andThen(config -> config.setLocalCopy(LocalCopy.PRIVATE));
+      SimulatedProcess sibling = startProcess(grid, reader.getHost());
+
+      for (int elapsedMs = 0; elapsedMs < 3000; elapsedMs++) {
+        if (elapsedMs % 1000 == 0) {
+          sibling.pause(180_000_000);
+        }
+        grid.cluster.runFor(Duration.ofMillis(1));
+        assertEquals(
+            ReadStatus.ABSENT, reader.getClient().tryRead(KEY, newRow()), "elapsedMs=" + elapsedMs);
+      }
+    }
   }
 
-  private void assertPrivateCopyStaysFreshWhileSiblingPauses(LocalCopy siblingCopy) {
+  @Test
+  void ownerKeepsPrimariesWhileClientWithPrivateCopyPauses() {
+    configurer = config -> config.setPartitionCount(6);
     try (CounterCluster grid = createCluster(3)) {
-      configurer = config -> config.setOwnPartitions(false).setLocalCopy(siblingCopy);
-      SimulatedProcess sibling = startProcess(grid, grid.cluster.addHost(0));
-      configurer = configurer.andThen(config -> config.setLocalCopy(LocalCopy.PRIVATE));
-      SimulatedProcess reader = startProcess(grid, sibling.getHost());
+      SimulatedProcess owner = grid.getPrimary();
+      configurer =
+          configurer.andThen(
+              config -> config.setOwnPartitions(false).setLocalCopy(LocalCopy.PRIVATE));
+      SimulatedProcess client = startProcess(grid, owner.getHost());
 
-      sibling.pause(300_000_000);
-      for (int elapsedMs = 0; elapsedMs < 300; elapsedMs++) {
-        grid.cluster.runFor(Duration.ofMillis(1));
-        assertEquals(ReadStatus.ABSENT, reader.getClient().tryRead(KEY, newRow()));
+      long ownerId = owner.getNode().getMemberId();
+      for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+        client.pause(180_000_000);
+        grid.cluster.runFor(Duration.ofSeconds(1));
+        assertTrue(
+            owner.getClusterStatus().partitions().stream()
+                .anyMatch(partition -> partition.primaryMemberId() == ownerId),
+            "pauseCount=" + pauseCount);
       }
     }
   }

@@ -10,6 +10,7 @@
   The wrong guess was that the relay's timeout kept this cost small. An outage of the whole host is worse than one stale copy, so the change was reverted.
 - **A second cause of 610:** After the revert the sibling's reads were fresh, but the owner still lost its primaries in 3 of 3 runs. Since 95e2ed4a, the writer of any copy reported its late frames as stalls of its host.
   A non-owner with a private copy delays no other process, and no longer reports them. Its host is still judged by its owners and by the writer of its shared copy.
+  In 3 of 3 runs the owner now keeps its primaries, and during the pauses the sibling has at most 0.2% stale reads and puts of at most 41 ms.
 - **Not built:** A host instance for each private member, to which primaries send directly. The fan-out counts instances: by `TickPolicy`'s rule, 21 such members would move a cluster of 60 hosts and 240 members to two hops, and 24 on 6 hosts would get them too.
   A forwarder's pause would then make the same copies stale, and all others with them. As leaves of the layout, 240 private members would all exchange packets in each tick.
   Such a member would also no longer remove a crashed sibling's files (bug 291).

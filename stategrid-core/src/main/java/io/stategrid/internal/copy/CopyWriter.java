@@ -198,8 +198,9 @@ public final class CopyWriter {
   }
 
   /**
-   * Reports the partitions whose frames have stopped, so that a mute primary is replaced, and
-   * if {@code representsHost}, whether most frames are late here, so that this host gets no primary role.
+   * Reports the partitions whose frames have stopped, so that a mute primary is replaced, and if
+   * {@code representsHost}, whether most frames are late here, so that this host gets no primary
+   * role.
    */
   void collectReports(ReportSink sink, boolean representsHost) {
     if (context.getNowNs() >= nextOverdueSurveyNs) {

@@ -225,9 +225,7 @@ public final class RowMemoryMonitor implements ProblemSource {
   /** The last quarter of the pool is for the replicas that a failure adds, and for free slots. */
   private long getProcessLimitBytes() {
     return Math.min(
-        configuredLimitBytes != null
-            ? configuredLimitBytes
-            : getContainerBudgetBytes(),
+        configuredLimitBytes != null ? configuredLimitBytes : getContainerBudgetBytes(),
         pool.getCapacities().poolLength() / 4 * 3);
   }
 

@@ -113,7 +113,8 @@ final class HeapExhaustionTest {
         }
       }
       RETAINED.clear();
-      // Otherwise the next allocation can still fail, when other threads' collections have just failed.
+      // Otherwise the next allocation can still fail, when other threads' collections have just
+      // failed.
       System.gc();
     }
   }

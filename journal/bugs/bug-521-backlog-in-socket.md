@@ -17,6 +17,9 @@ A backlog of 250 ms is a lag, and the messages of a backlog count as having arri
 
 These three were compared by reasoning only.
 
+**Bug 646.** With `SocketReceiveBufferSize=2048` and a large MTU, the socket emptied between TCP's window updates, and 48 to 141 orders passed the limit. The gateway now raises that setting to 128 KiB, Linux's default.
+The case then has one grant, 0.13 s after the fill (one run; `SocketBacklogTest.receiveBufferIsAtLeastTheDefault`). A backlog at the venue that the network itself cannot carry is still invisible.
+
 **Cost.** One `ioctl` for each read of the socket, and 20 a second. The channel is a protected field of MINA's session, which is read through a `VarHandle`; an upgrade of MINA that renames it fails at the gateway's start.
 
 **Test.** `SocketBacklogTest`, `LagMonitorTest.backlogOfSocketStopsEveryBookWithin300MsUntilItsLastMessageIsRead`. On real processes, the same case now has 2 grants, the last 0.22 s after the fill, and then 262 refusals until the fill is booked (one run).

@@ -36,6 +36,10 @@ record GatewaySettings(
   private static final String STATEMENT_TIMEOUT = "StatementTimeout";
   private static final String MAX_ALLOWANCE = "MaxAllowance";
   private static final int MAX_BOOK_COUNT = 10_000;
+
+  /** Linux's default. A smaller buffer can empty while the venue waits for its TCP window. */
+  private static final int MIN_RECEIVE_BUFFER_LENGTH = 128 << 10;
+
   private static final Pattern BOOK_RANGE =
       Pattern.compile("(0|-?[1-9][0-9]*)\\s*-\\s*(0|-?[1-9][0-9]*)");
 
@@ -99,12 +103,21 @@ record GatewaySettings(
     return sessionIds.getFirst();
   }
 
-  void applyRequiredSettings(SessionSettings settings) {
+  void applyRequiredSettings(SessionSettings settings) throws ConfigError {
     REQUIRED_SETTINGS.forEach((name, value) -> settings.setBool(sessionId, name, value));
     // HeartbeatMonitor replaces that check.
     settings.setBool(sessionId, Session.SETTING_DISABLE_HEART_BEAT_CHECK, true);
     // Otherwise the start reads the header of each message that an earlier release has stored.
     settings.setLong(sessionId, FileStoreFactory.SETTING_FILE_STORE_MAX_CACHED_MSGS, 0);
+    String key = NetworkingOptions.SETTING_SOCKET_RECEIVE_BUFFER_SIZE;
+    try {
+      if (settings.isSetting(sessionId, key)
+          && settings.getLong(sessionId, key) < MIN_RECEIVE_BUFFER_LENGTH) {
+        settings.setLong(sessionId, key, MIN_RECEIVE_BUFFER_LENGTH);
+      }
+    } catch (FieldConvertError exception) {
+      throw new ConfigError(exception);
+    }
   }
 
   private static String getValue(

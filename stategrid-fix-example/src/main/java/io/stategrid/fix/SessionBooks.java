@@ -98,11 +98,12 @@ final class SessionBooks {
     boolean wasAnyResumed = false;
     synchronized (this) {
       sessionGeneration += isSessionEvent ? 1 : 0;
+      int lastNumber = session.getLastNumber();
       for (long book : suspendedBooks) {
         BookState state = getState(book);
         wasAnyResumed |= !state.isSuspended();
         state.generation++;
-        state.lastNumber = session.getLastNumber();
+        state.lastNumber = lastNumber;
       }
     }
     LOGGER.log(
@@ -174,11 +175,13 @@ final class SessionBooks {
   /** Returns the generation of each book whose statement can be requested now. */
   Map<Long, Long> findDueBooks() {
     long nowNs = System.nanoTime();
+    // One answer for each number, so that books with one suspension share one statement.
+    Map<Integer, Boolean> isProcessedByNumber = new HashMap<>();
     return findBooks(state ->
         state.isSuspended()
             && state.writtenGeneration == state.generation
             && (state.retryDelayNs == 0 || nowNs - state.failureTimeNs >= state.retryDelayNs)
-            && session.hasProcessed(state.lastNumber));
+            && isProcessedByNumber.computeIfAbsent(state.lastNumber, session::hasProcessed));
   }
 
   boolean hasSuspendedBooks() {

@@ -1,6 +1,7 @@
 package io.stategrid.fix;
 
 import static io.stategrid.fix.TradingFixture.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.apache.mina.core.service.IoHandlerAdapter;
 import org.apache.mina.core.session.IoSession;
@@ -16,6 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quickfix.SessionID;
+import quickfix.SessionSettings;
 
 /** A session on a real socket, whose handler waits for a permit after each read. */
 @Timeout(120)
@@ -72,6 +79,16 @@ class SocketBacklogTest {
       permits.release();
     }
     waitUntil(() -> !session.pollBacklog());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2048, 131072", "1000000, 1000000"})
+  void receiveBufferIsAtLeastTheDefault(long length, long expectedLength) throws Exception {
+    SessionID sessionId = new SessionID("FIX.4.4", "GATEWAY", "VENUE");
+    SessionSettings settings = new SessionSettings();
+    settings.setLong("SocketReceiveBufferSize", length);
+    new GatewaySettings(sessionId, Set.of(), Duration.ZERO, 0).applyRequiredSettings(settings);
+    assertEquals(expectedLength, settings.getLong(sessionId, "SocketReceiveBufferSize"));
   }
 
   @Test

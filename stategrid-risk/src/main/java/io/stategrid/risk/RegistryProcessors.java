@@ -51,6 +51,7 @@ final class RegistryProcessors {
           SET_BASE_CURRENCY,
           SET_FX_RATE,
           MarkClock.READ_CLOCK,
+          VenueClocks.READ_LEAD,
           Publications.PUBLISH_TICK,
           Publications.PUBLISH_RATE);
 

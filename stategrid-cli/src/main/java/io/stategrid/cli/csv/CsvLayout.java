@@ -339,4 +339,9 @@ record CsvLayout(
   private static String stripSpaces(String text) {
     return text.replace('\u00a0', ' ').strip();
   }
+
+  /** Returns whether it has the totals that only an export writes. */
+  boolean hasExportTotals() {
+    return hasColumn(Column.FILE_QUANTITY) && hasColumn(Column.ROW_COUNT);
+  }
 }

@@ -28,6 +28,10 @@ final class HoldingReader {
 
   private static final Pattern POINT_VALUE_TITLE = Pattern.compile("(?i)point.?value");
 
+  /** In capitals, TOTAL is a ticker. */
+  private static final Pattern ONE_WORD_SUBTOTAL =
+      Pattern.compile("(?!TOTAL$)(?i)(?:sub-?)?totals?:?");
+
   private static final BigDecimal MINOR_UNIT_MULTIPLIER = new BigDecimal("0.01");
 
   private static final String NAMES_REMEDY =
@@ -115,8 +119,8 @@ final class HoldingReader {
     }
     Instrument defined = earlier != null ? earlier : known.instrumentsByName().get(name);
     if (defined == null
-        && !isExport
-        && text.indexOf(' ') > 0
+        && !layout.hasExportTotals()
+        && (text.indexOf(' ') > 0 || ONE_WORD_SUBTOTAL.matcher(text).matches())
         && FieldReader.isSubtotalLabel(text)) {
       throw fields.createError(record, Column.INSTRUMENT, "marks a subtotal; remove the row");
     }

@@ -25,6 +25,7 @@ public final class PositionReader {
     long limitLine;
     long stateLine;
     long exposure;
+    @Nullable CsvRecord labelledRow;
 
     BookEntry(long id) {
       book = new Book(id);
@@ -61,7 +62,7 @@ public final class PositionReader {
     holdings =
         new HoldingReader(layout, format, fields, positionCheck, rowCurrencies, known, names);
     totalsCheck = new TotalsCheck(layout, fields);
-    isExport = layout.hasColumn(Column.FILE_QUANTITY) && layout.hasColumn(Column.ROW_COUNT);
+    isExport = layout.hasExportTotals();
     hasTotalExposure = format.getTotalExposure() != null;
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {
@@ -170,9 +171,20 @@ public final class PositionReader {
           last,
           "the file ends within this row; copy it again, or add a line end if it is complete");
     }
+    books.values().forEach(this::checkBookTotal);
     totalsCheck.checkTotals(file, last, errors);
     errors.throwIfInvalid(layout.file());
     return file;
+  }
+
+  /** A total row of the file would show a book's total that is read as a position. */
+  private void checkBookTotal(BookEntry entry) {
+    CsvRecord row = entry.labelledRow;
+    if (row != null && !totalsCheck.hasTotalRow()) {
+      errors.runCheck(
+          row,
+          () -> totalsCheck.checkNotSum(row, ControlTotals.sumBooks(List.of(entry.book), names)));
+    }
   }
 
   private void readRecord(CsvRecord record) {
@@ -314,6 +326,9 @@ public final class PositionReader {
 
   private void readPosition(CsvRecord record, BookEntry entry, @Nullable String currency) {
     HoldingReader.Holding holding = holdings.readHolding(record, entry.book.getId(), currency);
+    if (totalsCheck.hasLabelAsName(record)) {
+      entry.labelledRow = record;
+    }
     long instrument = holding.instrument().id();
     long firstLine =
         entry.linesByInstrument.putIfAbsent(instrument, record.getStartingLineNumber());

@@ -32,7 +32,7 @@ final class TotalsCheck {
   TotalsCheck(CsvLayout layout, FieldReader fields) {
     this.layout = layout;
     this.fields = fields;
-    isExport = layout.hasColumn(Column.PRICE_DECIMAL_PLACES);
+    isExport = layout.hasExportTotals();
     summedTitles =
         layout.titles().stream()
             .filter(title ->
@@ -85,7 +85,9 @@ final class TotalsCheck {
       }
     }
     if (row == null && file.rowCount() > 2) {
-      labelledRows.forEach(record -> errors.runCheck(record, () -> checkNotSum(record, totals)));
+      labelledRows.stream()
+          .filter(record -> file.books().size() > 1 || !hasLabelAsName(record))
+          .forEach(record -> errors.runCheck(record, () -> checkNotSum(record, totals)));
     }
     for (ColumnTitle title : layout.titles()) {
       BigDecimal actual =
@@ -108,7 +110,13 @@ final class TotalsCheck {
     }
   }
 
-  private void checkNotSum(CsvRecord record, ControlTotals totals) {
+  /** Returns whether the whole name of a position is a label, as the ticker TOTAL is. */
+  boolean hasLabelAsName(CsvRecord record) {
+    return !isExport && isLabel(layout.getField(record, Column.INSTRUMENT));
+  }
+
+  /** Throws if the row has half the quantity of {@code totals}, which include it. */
+  void checkNotSum(CsvRecord record, ControlTotals totals) {
     if (fields.lacksFigure(record, Column.QUANTITY)) {
       return;
     }

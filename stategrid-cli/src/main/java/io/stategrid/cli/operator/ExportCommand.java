@@ -14,6 +14,7 @@ import io.stategrid.risk.MarkClock;
 import io.stategrid.risk.OrderHistory;
 import io.stategrid.risk.PositionTerms;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.VenueClocks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -56,6 +57,7 @@ public final class ExportCommand extends ClusterCommand {
 
   private final Deque<BookCheck> pendingChecks = new ArrayDeque<>();
   private final Set<Long> unreconciledBooks = new TreeSet<>();
+  private final List<Long> booksWithSources = new ArrayList<>();
   private final Set<Long> importedBooks = new TreeSet<>();
 
   @Override
@@ -68,7 +70,7 @@ public final class ExportCommand extends ClusterCommand {
     ControlFile controls;
     // An execution that the venue has reported by now is booked while this process joins.
     Instant startTime = Instant.now();
-    Instant endTime;
+    long endTimeMs;
     try (ClusterConnection connection = openConnection();
         var _ = startStep("Reading the books")) {
       Grid grid =
@@ -97,7 +99,11 @@ public final class ExportCommand extends ClusterCommand {
               books.add(copyBook(grid, stored, clock.orElse(null)));
             }
           });
-      endTime = Instant.now().plus(connection.getMaxReadSkew());
+      long scanEndTimeMs = Instant.now().plus(connection.getMaxReadSkew()).toEpochMilli();
+      endTimeMs =
+          clocks.containsValue(Optional.empty()) && !booksWithSources.isEmpty()
+              ? scanEndTimeMs + VenueClocks.MAX_LEAD_MS
+              : VenueClocks.readLatestTimeMs(grid, booksWithSources, scanEndTimeMs);
       awaitChecks(0);
       file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
       ControlFile parents = ControlFile.readParents(grid, books);
@@ -138,8 +144,7 @@ public final class ExportCommand extends ClusterCommand {
                   files, path, file, controls == null ? 0 : controls.computeDigest()));
       files.addFile(
           MarkTimeFile.getPath(path),
-          MarkTimeFile.encodeFile(
-              checksum, file, startTime.toEpochMilli(), endTime.toEpochMilli() + 1));
+          MarkTimeFile.encodeFile(checksum, file, startTime.toEpochMilli(), endTimeMs + 1));
       if (controls == null) {
         Files.deleteIfExists(ControlFile.getPath(path));
       } else {
@@ -205,6 +210,9 @@ public final class ExportCommand extends ClusterCommand {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());
+      if (stored.limit.hasSources()) {
+        booksWithSources.add(stored.id);
+      }
     }
     book.setOtherLimits(stored.hasOtherLimits);
     copyState(grid, stored, book, clock != null);

@@ -112,9 +112,12 @@ final class FileCutoff {
 
   /** A file cannot include an execution after its last modification or its first import. */
   AssumedCutoff assumeCutoff(long firstStartTimeMs) {
+    // By a venue's clock, an export can end after its import has started.
+    long recordedEndTimeMs = exportEndTimeMs > exportStartTimeMs ? exportEndTimeMs : 0;
     long earliestTimeMs = Math.max(1, firstStartTimeMs - executionRetention.toMillis());
     return new AssumedCutoff(
-        Math.clamp(getContentTimeMs(), earliestTimeMs, firstStartTimeMs), firstStartTimeMs);
+        Math.clamp(getContentTimeMs(), earliestTimeMs, firstStartTimeMs),
+        Math.max(firstStartTimeMs, recordedEndTimeMs));
   }
 
   /** A quantity is the file's plus the logged executions since the cutoff, so none may expire. */

@@ -4,6 +4,7 @@ import io.stategrid.Grid;
 import io.stategrid.GridException;
 import io.stategrid.Table;
 import io.stategrid.cli.csv.Book;
+import io.stategrid.cli.csv.BookState;
 import io.stategrid.cli.csv.ControlTotals;
 import io.stategrid.cli.csv.PositionFile;
 import io.stategrid.cli.csv.PositionFormat;
@@ -145,11 +146,6 @@ public final class ImportCommand extends ClusterCommand {
     }
     cutoff.setFileTime(Files.getLastModifiedTime(path).toInstant());
     MarkTimeFile markTimes = MarkTimeFile.readFile(path);
-    if (markTimes.endTimeMs() != 0) {
-      cutoff.setExportTimes(markTimes.startTimeMs(), markTimes.endTimeMs());
-    } else if (dropsHistory) {
-      cutoff.setExportTimes(cutoff.getFileTimeMs(), cutoff.getFileTimeMs());
-    }
     controlFile = ControlFile.findFile(path);
     if (controlFile != null && !controlFile.matchesFile(path)) {
       output.printf(
@@ -184,8 +180,18 @@ public final class ImportCommand extends ClusterCommand {
         file = source.resolveNames(grid);
         markTimes.applyTimes(file);
       }
+      if (markTimes.endTimeMs() != 0) {
+        cutoff.setExportTimes(markTimes.startTimeMs(), markTimes.endTimeMs());
+      } else if (dropsHistory || file.books().stream().anyMatch(ImportCommand::hasExecutions)) {
+        cutoff.setExportTimes(cutoff.getFileTimeMs(), cutoff.getFileTimeMs());
+      }
       return importFile(connection, grid, file, importName, output);
     }
+  }
+
+  private static boolean hasExecutions(Book book) {
+    BookState state = book.getState();
+    return state != null && state.hasExecutions();
   }
 
   /** Starts a member that copies {@code tables}, and can register any name. */

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  *
  * @param positionChecksum that of the position file
  * @param startTimeMs the export includes every execution before this time
- * @param endTimeMs it includes none after this time
+ * @param endTimeMs it includes none after this time, also by a venue's clock
  * @param timesMsByBook the wall time of each book's oldest valid mark
  */
 record MarkTimeFile(

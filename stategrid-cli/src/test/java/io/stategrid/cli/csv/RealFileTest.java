@@ -93,6 +93,12 @@ class RealFileTest {
       textBlock =
           """
           @,MV;1,A,100,150,15000;1,A Total,100,150,15000||marks a subtotal
+          @;1,A,100,150;1,B,-300,400;1,Total,-200,550;2,A,1,1;2,Total,1,1||marks a subtotal
+          @;1,A,100,150;1,B,-300,400;1,TOTAL,-200,550;2,A,1,1;2,TOTAL,1,1||has the sum of the other rows' quantities
+          @;1,A,100,150;1,B,-300,400;1,Subtotal,-200,550;1,C,10,100||marks a subtotal
+          @;1,A,100,150;1,TOTAL,100,150||has the sum of the other rows' quantities
+          @,price_decimal_places;1,A,100,150,4;1,B,-300,400,4;1,Grand Total,-201,550,||quantity=-201 is declared
+          @,price_decimal_places;1,A,100,150,4;1,A Total,100,150,4;1,B,1,1,4||marks a subtotal
           @;1,A,100,150;1,B,-300,400;1,TOTAL,-200,550||has the sum of the other rows' quantities
           @;1,A,100,150;1,B,-300,400;1,Total Equities,-200,550||has the sum of the other rows' quantities
           @;1,A,100,150;1,B,-300,400;1,Grand Total,-201,550||quantity=-201 is declared

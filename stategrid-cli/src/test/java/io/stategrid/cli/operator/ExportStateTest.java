@@ -14,9 +14,11 @@ import io.stategrid.risk.MarkArguments;
 import io.stategrid.risk.MarkClock;
 import io.stategrid.risk.OrderArguments;
 import io.stategrid.risk.OrderChecker;
+import io.stategrid.risk.OrderReport;
 import io.stategrid.risk.Position;
 import io.stategrid.risk.Reconciler;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.ReportType;
 import io.stategrid.risk.RiskModel;
 import io.stategrid.risk.RiskStatus;
 import io.stategrid.risk.Statement;
@@ -347,6 +349,41 @@ final class ExportStateTest {
     cluster
         .runCommand("import", export, "--overwrite", "--as-of=" + cutoff, option)
         .assertMatches(0, "These books are halted");
+  }
+
+  @Test
+  void overwriteHaltsBookWhoseExportWithoutTimesMayIncludeLoggedExecution() throws IOException {
+    Instant cutoff = Instant.now().plusMillis(1);
+    bookTrade(cluster, cutoff.toEpochMilli() + 1);
+    cluster.runCommand("export", export).assertMatches(0);
+    Files.delete(MarkTimeFile.getPath(export));
+
+    cluster
+        .runCommand("import", export, "--overwrite", "--as-of=" + cutoff)
+        .assertMatches(0, "These books are halted");
+  }
+
+  @Test
+  void exportEndsAfterTradeOfVenueWhoseClockIsAhead() throws IOException {
+    long tradeTimeMs = System.currentTimeMillis() + 50_000;
+    OrderReport trade =
+        OrderReport.builder(ReportType.TRADE, 7, true)
+            .setExecution("20270108", "e1", 5, 10_0000)
+            .setTimeMs(tradeTimeMs)
+            .build();
+    Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");
+    venue.applyStatement(
+        1,
+        venue.beginStatement(1),
+        new Statement(System.currentTimeMillis(), List.of(), List.of(trade)));
+    cluster.runCommand("export", export).assertMatches(0);
+    other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    assertEquals(105, readPosition(other).quantity());
+    assertEquals(RiskStatus.APPLIED, reserveOrder(other, 1));
+
+    bookTrade(other, tradeTimeMs);
+
+    assertEquals(RiskStatus.HALTED, reserveOrder(other, 1));
   }
 
   private static void bookTrade(OperatedCluster target, long timeMs) {

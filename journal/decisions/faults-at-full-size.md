@@ -52,3 +52,31 @@ Half of the hosts were ready after 21.4 s, 90% after 21.6 s, and the last after 
 
 Testing of release 0.4 had seen partitions stop for 33 s, with 10 JVMs on 3 cores. The same harness gave 29 and 34 s. A JVM there needs about 10 s to start, and the next kill came sooner, so a majority of the voters was never running.
 In the first outage, the partitions opened 3 s after the last needed voter first logged. The second was not examined. No call outlasted its timeout among 542,000 records, so the 13 that once did remain unexplained.
+
+## `medium-maintenance.yaml`
+
+Release 0.4 and the new code alternated on one machine of 32 vCPUs. No run that ended had a violation. The first series, with `9677098e`, was disturbed, and was repeated with `49c072b6`.
+
+| Series | Code | CPU wait of a run of 140 to 160 s, s | Acknowledged marks; fills during the faults, % | Marks in the 10 s after them, % |
+| --- | --- | --- | --- | --- |
+| 1 | 0.4 | 1,292; 666; 476 | No end within 300 s; 68.6, 99.3; 75.3, 99.7 | None; 89.2; 96.9 |
+| 1 | New | 1,387; 578; 66 | 35.0, 59.8; 69.0, 97.2; 97.1, 100 | 59.8; 76.9; 100 |
+| 2 | 0.4 | 46; 5; 1 | 76.8, 98.8; 93.3, 100; 96.6, 100 | 90.1; 98.6; 100 |
+| 2 | New | 4; 2; 3 | 93.2, 100; 91.8, 100; 92.1, 100 | 98.8; 100; 100 |
+
+On a quiet machine, three of four runs refused no mark in the last phase, which begins 18 s after the last fault. **The goal of none from 2 s after it is not shown,** and the quiet runs of 0.4 do as well.
+The hottest owner's thread is the limit: it also backs up two other owners' partitions, and moving its light primaries to those owners leaves it their backup.
+In the second series, the outage at the first leave was longer with the new code: 0.8 to 1.4 s against 0.4 to 1.1. That is not traced. Where the hypervisor withheld about four cores, the new code acknowledged fewer fills in its one run, as [before](sustained-overload.md#when-all-cores-are-short).
+
+## The admitted limits under load
+
+| Id | State |
+| --- | --- |
+| O77, a full row memory | Fixed: the fills of granted orders and halts apply ([571](../bugs/bug-571-full-memory-rejects-granted-fills.md)). |
+| O88, faults in succession on withheld cores | Open. The outages of 33 s above were restarts that overlapped. The 23 s of `medium-faults.yaml` were not rerun. |
+| O89, saturated owners after a fault | Improved by [one placement rule](one-placement-rule.md); see the table above. |
+| O92, O93, pauses beyond a lease and a lasting backlog | Open as N40. A backlog now ends with its overload ([244](../bugs/bug-244-backlog-expires-in-flight.md), [500](../bugs/bug-500-backlog-limit-below-round-trip.md)). |
+| O98, O99, narrow and lossy links | Open as N146 and 601. |
+| O100, a writer that pauses on a starved host | Open without a standby, or if that pauses too. |
+| O103, the memory of execution ids | Fixed for fills; open as 262 for trades. |
+| O104, O106, one caller's window and cold forwarded reads | Not tried. |

@@ -196,6 +196,16 @@ class RealFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "623: a profit looks like the value of a position at another price.",
+      withExceptions = AssertionFailedError.class)
+  void refusesProfitOfFutureAsItsValue() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> readText("@,Type,MV;1,ES,2,5000,Future,730", "--derive-prices;--multiplier=ES=50"));
+  }
+
+  @Test
   void readsNumberSignThatStartsNoComment() throws IOException {
     assertEquals("1 X 1 1.0000 1.0000", describePositions(readText("Desk,@;#1,1,X,1,1", null)));
     PositionFile file = readText("@;=\"#A\",X,1,1;B,X,1,1", null);

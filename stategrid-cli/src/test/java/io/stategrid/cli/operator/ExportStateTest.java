@@ -40,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an import makes of the age of marks, and of books whose export may be wrong. */
 @Timeout(120)
@@ -262,17 +263,7 @@ final class ExportStateTest {
   void repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun(boolean isRewritten)
       throws IOException {
     Path file = writeFile("1,7,900,10,,");
-    cluster
-        .runCommandWithAction(
-            "Overwritten:",
-            () -> {
-              throw new GridException("interrupted");
-            },
-            "import",
-            file,
-            "--overwrite",
-            "--as-of=now")
-        .assertMatches(2);
+    interruptOverwrite(file);
     bookTrade(cluster, System.currentTimeMillis() - 1);
     cluster.runCommand("import", file, "--overwrite").assertMatches(2, "needs --as-of");
     if (isRewritten) {
@@ -287,17 +278,7 @@ final class ExportStateTest {
 
   @Test
   void exportOfHalfReplacedBookCannotEndItsImport() throws IOException {
-    cluster
-        .runCommandWithAction(
-            "Overwritten:",
-            () -> {
-              throw new GridException("interrupted");
-            },
-            "import",
-            writeFile("1,7,900,10,,"),
-            "--overwrite",
-            "--as-of=now")
-        .assertMatches(2);
+    interruptOverwrite(writeFile("1,7,900,10,,"));
     cluster.runCommand("export", export).assertMatches(0, "[1] may have half of an import");
     cluster
         .runCommand("import", export, "--overwrite", "--as-of=now")
@@ -365,6 +346,16 @@ final class ExportStateTest {
 
   @Test
   void exportEndsAfterTradeOfVenueWhoseClockIsAhead() throws IOException {
+    assertHaltForTradeOfVenueWhoseClockIsAhead(true);
+  }
+
+  @Test
+  @ExpectedToFail("643: only FILE.marks.json has the lead of the venue's clock.")
+  void exportWithoutTimesEndsAfterTradeOfVenueWhoseClockIsAhead() throws IOException {
+    assertHaltForTradeOfVenueWhoseClockIsAhead(false);
+  }
+
+  private void assertHaltForTradeOfVenueWhoseClockIsAhead(boolean hasTimes) throws IOException {
     long tradeTimeMs = System.currentTimeMillis() + 50_000;
     OrderReport trade =
         OrderReport.builder(ReportType.TRADE, 7, true)
@@ -377,6 +368,9 @@ final class ExportStateTest {
         venue.beginStatement(1),
         new Statement(System.currentTimeMillis(), List.of(), List.of(trade)));
     cluster.runCommand("export", export).assertMatches(0);
+    if (!hasTimes) {
+      Files.delete(MarkTimeFile.getPath(export));
+    }
     other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
     assertEquals(105, readPosition(other).quantity());
     assertEquals(RiskStatus.APPLIED, reserveOrder(other, 1));
@@ -384,6 +378,18 @@ final class ExportStateTest {
     bookTrade(other, tradeTimeMs);
 
     assertEquals(RiskStatus.HALTED, reserveOrder(other, 1));
+  private void interruptOverwrite(Path file) {
+    cluster
+        .runCommandWithAction(
+            "Overwritten:",
+            () -> {
+              throw new GridException("interrupted");
+            },
+            "import",
+            file,
+            "--overwrite",
+            "--as-of=now")
+        .assertMatches(2);
   }
 
   private static void bookTrade(OperatedCluster target, long timeMs) {

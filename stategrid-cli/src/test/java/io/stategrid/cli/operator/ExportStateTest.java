@@ -378,6 +378,8 @@ final class ExportStateTest {
     bookTrade(other, tradeTimeMs);
 
     assertEquals(RiskStatus.HALTED, reserveOrder(other, 1));
+  }
+
   private void interruptOverwrite(Path file) {
     cluster
         .runCommandWithAction(

@@ -239,6 +239,9 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 645 | [An edited export doubled a fill of its first seconds](bug-645-edited-export-doubles-fill.md) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
 | 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
+| 660 | [A close beside one crash ends as `CLOSED`, although the cluster needs that directory](bug-660-close-beside-crash.md) |
+| 680 | [After a bust of a whole trade, legs before their summary left the book unreconciled](bug-526-corrected-summary-frees-legs.md) |
+| 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |

@@ -2,7 +2,6 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 
-import io.stategrid.BooleanField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -29,8 +28,9 @@ final class SpreadLegs {
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
    * @param bookingTimeMs the wall time at which a recent trade was last booked, or 0
    * @param deferralTimeMs the wall time at which a statement first found a leg missing, or 0
-   * @param hasBustedLeg whether the venue has lowered a leg. It may book that leg again without a
-   *     summary, so no leg counts for a later summary.
+   * @param bustedLegCount the legs that the venue has lowered without their summary. It may book
+   *     them again, so no leg counts for a later summary while this is positive.
+   * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Spread(
@@ -42,7 +42,8 @@ final class SpreadLegs {
       byte[] legs,
       long bookingTimeMs,
       long deferralTimeMs,
-      boolean hasBustedLeg) {}
+      int bustedLegCount,
+      boolean hasListedLeg) {}
 
   private record LegKey(long instrument, boolean isBuy) {}
 
@@ -58,8 +59,8 @@ final class SpreadLegs {
   private static final LongField<Spread> DEFERRAL_TIME_MS =
       TABLE.getSchema().getLongField("deferralTimeMs");
 
-  private static final BooleanField<Spread> HAS_BUSTED_LEG =
-      TABLE.getSchema().getBooleanField("hasBustedLeg");
+  private static final IntField<Spread> BUSTED_LEG_COUNT =
+      TABLE.getSchema().getIntField("bustedLegCount");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
   private static final long LEG_TIMEOUT_MS = 5000;
@@ -91,14 +92,19 @@ final class SpreadLegs {
     // A correction adds to the legs what it adds to the summary, as another trade would.
     long addedQuantity =
         report.isAmendment() ? quantityChange * report.getSide() : report.tradeQuantity();
-    if (report.leg() && report.isAmendment() && addedQuantity < 0) {
-      row.setBoolean(HAS_BUSTED_LEG, true);
+    if (report.isAmendment() && addedQuantity < 0) {
+      int legCount = Math.max(OrderReport.MIN_LEG_COUNT, row.getInt(LEG_COUNT));
+      row.setInt(BUSTED_LEG_COUNT, row.getInt(BUSTED_LEG_COUNT) + (report.leg() ? 1 : -legCount));
     }
     if (report.isAmendment() ? addedQuantity <= 0 : report.type() != ReportType.TRADE) {
       return;
     }
-    if (report.isSummary() && row.getBoolean(HAS_BUSTED_LEG) && !row.get().incomplete()) {
-      row.set(new Spread(0, 0, 0, row.getInt(LEG_COUNT), false, new byte[0], 0, 0, true));
+    Spread spread = row.get();
+    if (!spread.incomplete() && mayHaveSurplusLegs(context, spread, report)) {
+      spread =
+          new Spread(
+              0, 0, 0, spread.legCount(), false, new byte[0], 0, 0, spread.bustedLegCount(), false);
+      row.set(spread);
     }
     if (report.statementId() == 0) {
       order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
@@ -141,6 +147,19 @@ final class SpreadLegs {
         leg.toBuilder().setType(ReportType.TRADE).setOrder(orderId).build(),
         quantity);
     OrderRows.saveState(context, orderId, order);
+  }
+
+  /**
+   * Returns whether the totals may have legs that lack a summary and precede {@code report}'s
+   * trade.
+   */
+  private static boolean mayHaveSurplusLegs(
+      ProcessorContext context, Spread spread, OrderReport report) {
+    if (spread.hasListedLeg() && report.statementId() == 0) {
+      return true;
+    }
+    long ageMs = spread.bookingTimeMs() == 0 ? 0 : context.getWallTimeMs() - spread.bookingTimeMs();
+    return report.isSummary() && (spread.bustedLegCount() > 0 || ageMs > LEG_TIMEOUT_MS);
   }
 
   private static int getLegCount(ProcessorContext context, String orderId) {
@@ -190,10 +209,10 @@ final class SpreadLegs {
           Math.max(order.getLong(OrderState.UPDATE_TIME_MS), waitStartMs));
       LegReservations.clearAmendments(context, orderId);
     } else {
-      boolean hasBustedLeg = row.getBoolean(HAS_BUSTED_LEG);
+      int bustedLegCount = row.getInt(BUSTED_LEG_COUNT);
       releaseSummaries(context, orderId, order);
-      if (hasBustedLeg) {
-        row.setBoolean(HAS_BUSTED_LEG, true);
+      if (bustedLegCount > 0) {
+        row.setInt(BUSTED_LEG_COUNT, bustedLegCount);
       }
     }
   }
@@ -264,7 +283,8 @@ final class SpreadLegs {
             encodeLegs(legs),
             spread.bookingTimeMs(),
             missingCount > 0 ? spread.deferralTimeMs() : 0,
-            spread.hasBustedLeg()));
+            spread.bustedLegCount(),
+            spread.hasListedLeg() || (trade.leg() && trade.statementId() != 0)));
     return missingCount;
   }
 

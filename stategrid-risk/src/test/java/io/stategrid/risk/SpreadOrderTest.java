@@ -120,12 +120,71 @@ class SpreadOrderTest extends BookFixture {
     for (int index = 2; index <= 3; index++) {
       applyReport(createLeg(SELL_LEG, "leg" + index, 10));
       applyReport(createLeg(BUY_LEG, "leg" + index, 10));
-      WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
-
-      applySummary(Integer.toString(index), 10, 40 - 10L * index);
-
-      assertEquals(before, controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
+      assertSummaryStaysReserved(Integer.toString(index), 10, 40 - 10L * index);
     }
+  }
+
+  @Test
+  void legsWithoutSummaryDoNotCompleteLaterTrade() {
+    reserveSpread(40);
+    applyReport(createLeg(SELL_LEG, "1", 10));
+    applyReport(createLeg(BUY_LEG, "1", 10));
+    book.advanceTime(Duration.ofSeconds(6));
+
+    assertSummaryStaysReserved("2", 10, 30);
+  }
+
+  @Test
+  void listedLegsWithoutSummaryDoNotCompleteLaterTrade() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 20);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 20);
+    book.advanceTime(Duration.ofMillis(1));
+    var start = reconciler.beginStatement(BOOK);
+    Statement statement = createStatement(createStatus("a", 20, 20), sale, purchase);
+    book.advanceTime(Duration.ofMillis(1));
+    applySummary("2", 1, 19);
+    applyReport(createLeg(SELL_LEG, "2", 1));
+    applyReport(createLeg(BUY_LEG, "2", 1));
+    // It books the legs, and requires another statement.
+    assertEquals(
+        RiskStatus.STALE_STATEMENT, reconciler.applyStatement(BOOK, start, statement).status());
+
+    assertSummaryStaysReserved("3", 10, 9);
+  }
+
+  @Test
+  void legsPrecedeSummaryAfterBustOfWholeTrade() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    applyReport(sale);
+    applyReport(purchase);
+    applySummary("1", 10, 30);
+    applyReport(createBust(sale));
+    applyReport(createBust(purchase));
+    applyReport(
+        OrderReport.builder(ReportType.BUST, INSTRUMENT, true)
+            .setOrder(ORDER_ID)
+            .setExecution(TRADE_DATE, "bust", 0, 0)
+            .setReferenceId("1")
+            .setTimeMs(book.getWallTimeMs())
+            .setSummary(2, 40)
+            .build(),
+        0,
+        40);
+
+    applyReport(createLeg(SELL_LEG, "2", 10));
+    applyReport(createLeg(BUY_LEG, "2", 10));
+    applySummary("2", 10, 30);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  private void assertSummaryStaysReserved(String executionId, long quantity, long leavesQuantity) {
+    WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
+    applySummary(executionId, quantity, leavesQuantity);
+    assertEquals(before, controls.getUsage(RiskScope.ofBook(BOOK)).worstCases());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a member that leaves waits for, and what it does not. */
 final class DepartureTest {
@@ -48,6 +49,19 @@ final class DepartureTest {
     cluster.runFor(9_000);
 
     leaveCluster(cluster, followers.getLast(), 1_200);
+
+    assertTrue(agent.hasLeaveTimedOut());
+  }
+
+  @Test
+  @ExpectedToFail("660: the crashed member's expiry ends the leave as if it were complete")
+  void leaveBesideCrashFailsIfClusterNeedsItsVote() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    List<Node> followers = listFollowers(cluster);
+    followers.getFirst().kill();
+    ClusterAgent agent = followers.getLast().agent;
+
+    leaveCluster(cluster, followers.getLast(), 30_000);
 
     assertTrue(agent.hasLeaveTimedOut());
   }

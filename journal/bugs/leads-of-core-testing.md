@@ -19,3 +19,5 @@ A later test of the fixes of leaving and stopping, at `49c072b6`, lost nothing i
 | One of four hosts crashes while all close in turn, probably during a change to two voters. Seen once. | No coordinator; every member waited for `leave_timeout`. The restart was complete. |
 | Several closes of all members took 2.1 to 2.5 s or 7.1 to 8.1 s, which fits the seal's timeout. | Their logs may be unsealed. No start without one host followed. |
 | Two hosts and a spare that loads at 20 MB/s. Seen once. | 8 of 12 partitions had proposed sets without the only loaded replica. `stop` and the restart lost nothing. |
+
+By reading only: since the fix of [611](bug-611-joiner-lowers-owner-limit.md), several owners in one cgroup may exceed its limit when their heaps grow.

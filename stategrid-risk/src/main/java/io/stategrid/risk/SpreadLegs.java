@@ -100,7 +100,8 @@ final class SpreadLegs {
       return;
     }
     Spread spread = row.get();
-    if (!spread.incomplete() && mayHaveSurplusLegs(context, spread, report)) {
+    if (order.getLong(OrderState.SUMMARY_QUANTITY) == 0
+        && mayHaveSurplusLegs(context, spread, report)) {
       spread =
           new Spread(
               0, 0, 0, spread.legCount(), false, new byte[0], 0, 0, spread.bustedLegCount(), false);
@@ -155,11 +156,13 @@ final class SpreadLegs {
    */
   private static boolean mayHaveSurplusLegs(
       ProcessorContext context, Spread spread, OrderReport report) {
-    if (spread.hasListedLeg() && report.statementId() == 0) {
+    if (report.isSummary() && spread.bustedLegCount() > 0) {
       return true;
     }
     long ageMs = spread.bookingTimeMs() == 0 ? 0 : context.getWallTimeMs() - spread.bookingTimeMs();
-    return report.isSummary() && (spread.bustedLegCount() > 0 || ageMs > LEG_TIMEOUT_MS);
+    return !spread.incomplete()
+        && ((spread.hasListedLeg() && report.statementId() == 0)
+            || (report.isSummary() && ageMs > LEG_TIMEOUT_MS));
   }
 
   private static int getLegCount(ProcessorContext context, String orderId) {

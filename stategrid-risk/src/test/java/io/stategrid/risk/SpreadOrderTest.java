@@ -125,6 +125,26 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void oneLegThatIsBookedAgainCompletesNoLaterSummary() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    applyReport(sale);
+    applyReport(purchase);
+    OrderReport bust = createBust(purchase);
+    applyReport(bust);
+    book.advanceTime(Duration.ofSeconds(6));
+    reconcileBook(createStatus("a", 10, 30), sale, purchase, bust);
+    applyReport(createLeg(BUY_LEG, "again", 10));
+
+    applySummary("2", 10, 20);
+    applyReport(createLeg(SELL_LEG, "2", 10));
+
+    assertEquals(1, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
   void legsWithoutSummaryDoNotCompleteLaterTrade() {
     reserveSpread(40);
     applyReport(createLeg(SELL_LEG, "1", 10));

@@ -206,6 +206,16 @@ class RealFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "230: TOTAL is also a ticker, and is compared only with the sum of its whole book.",
+      withExceptions = AssertionFailedError.class)
+  void refusesPricedTotalOfPartOfBook() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> readText("@;1,A,100,20;1,B,50,10;1,TOTAL,150,16.67;1,C,20,20", null));
+  }
+
+  @Test
   void readsNumberSignThatStartsNoComment() throws IOException {
     assertEquals("1 X 1 1.0000 1.0000", describePositions(readText("Desk,@;#1,1,X,1,1", null)));
     PositionFile file = readText("@;=\"#A\",X,1,1;B,X,1,1", null);

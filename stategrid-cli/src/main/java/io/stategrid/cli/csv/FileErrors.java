@@ -89,8 +89,12 @@ final class FileErrors {
   }
 
   void addError(CsvRecord record, @Nullable String message) {
+    addError(record.getStartingLineNumber(), message);
+  }
+
+  void addError(long lineNumber, @Nullable String message) {
     if (++errorCount <= MAX_LISTED_COUNT) {
-      errors.add("line " + record.getStartingLineNumber() + ": " + message);
+      errors.add("line " + lineNumber + ": " + message);
     }
   }
 

@@ -28,6 +28,8 @@ final class HoldingReader {
 
   private static final Pattern POINT_VALUE_TITLE = Pattern.compile("(?i)point.?value");
 
+  private static final Pattern NOTIONAL_TITLE = Pattern.compile("(?i)notional|exposure");
+
   /** In capitals, TOTAL is a ticker. */
   private static final Pattern ONE_WORD_SUBTOTAL =
       Pattern.compile("(?!TOTAL$)(?i)(?:sub-?)?totals?:?");
@@ -467,6 +469,17 @@ final class HoldingReader {
           title,
           "would give the position no exposure; state its price, and its notional value or pass "
               + title.formatIgnoreOption());
+    }
+    if (derivesPrice
+        && value.quantity().signum() != 0
+        && !NOTIONAL_TITLE.matcher(title.text()).find()
+        && (check.isMarginedProduct(record)
+            || (multiplier.compareTo(BigDecimal.ONE) > 0 && value.mayBeProfit(multiplier)))) {
+      throw fields.createError(
+          record,
+          title,
+          "may be a contract's unrealized profit; state its price, and its notional value or pass %s. If the column has notional values, title it \"Notional\""
+              .formatted(title.formatIgnoreOption()));
     }
     // A broker gives values in the base currency, or in that of the price.
     boolean isLocal =

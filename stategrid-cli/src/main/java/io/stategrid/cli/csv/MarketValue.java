@@ -18,6 +18,7 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
 
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
   private static final BigDecimal MAX_ACCRUAL_RATIO = new BigDecimal("0.2");
+  private static final BigDecimal MAX_PROFIT_RATIO = new BigDecimal("0.2");
 
   /** Of a share, an option and a bond. */
   private static final List<BigDecimal> COMMON_MULTIPLIERS =
@@ -123,6 +124,14 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
     return value
             .abs()
             .compareTo(quantity.multiply(price).multiply(factor).multiply(MAX_FX_RATE).abs())
+        < 0;
+  }
+
+  /** Returns whether the value is only a small part of the stated price's at {@code factor}. */
+  boolean mayBeProfit(BigDecimal factor) {
+    return value
+            .abs()
+            .compareTo(quantity.multiply(price).multiply(factor).multiply(MAX_PROFIT_RATIO).abs())
         < 0;
   }
 

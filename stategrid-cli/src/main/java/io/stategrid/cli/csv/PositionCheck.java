@@ -26,7 +26,8 @@ final class PositionCheck {
               + " )?spot|fx|cash|position|long|buy");
 
   private static final Pattern MARGINED_PRODUCT =
-      Pattern.compile("(?i)(?!.*option).*\\b(?:fut|futures?|fwd|forwards?|swaps?|cfds?)\\b.*");
+      Pattern.compile(
+          "(?i)(?!.*option).*(?<![a-z])(?:futr?|futures?|fwd|forwards?|swaps?|cfds?)(?![a-z]).*");
 
   private final CsvLayout layout;
   private final FieldReader fields;

@@ -53,6 +53,12 @@ public final class PositionFormat extends CsvFormat {
   boolean derivesPrices;
 
   @Option(
+      names = "--total-quantity",
+      paramLabel = "N",
+      description = "The expected sum of the signed quantities.")
+  @Nullable BigDecimal totalQuantity;
+
+  @Option(
       names = "--total-exposure",
       paramLabel = "AMOUNT",
       description = "The expected sum of the values of all positions.")
@@ -73,5 +79,10 @@ public final class PositionFormat extends CsvFormat {
   /** The caller compares it with the file's. */
   public @Nullable BigDecimal getTotalExposure() {
     return totalExposure;
+  }
+
+  /** The caller compares it with the file's. */
+  public @Nullable BigDecimal getTotalQuantity() {
+    return totalQuantity;
   }
 }

@@ -42,6 +42,8 @@ public final class PositionReader {
   private final @Nullable Long onlyBook;
   private final boolean isExport;
   private final boolean hasTotalExposure;
+  private final boolean hasTotalQuantity;
+  private final KnownNames known;
   private final Map<String, BookEntry> booksByText = new HashMap<>();
   private final List<Column> stateColumns;
   private final Map<Long, BookEntry> books = new LinkedHashMap<>();
@@ -64,6 +66,8 @@ public final class PositionReader {
     totalsCheck = new TotalsCheck(layout, fields);
     isExport = layout.hasExportTotals();
     hasTotalExposure = format.getTotalExposure() != null;
+    hasTotalQuantity = format.getTotalQuantity() != null;
+    this.known = known;
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {
       throw new IllegalArgumentException(
@@ -145,7 +149,8 @@ public final class PositionReader {
     checkComments();
     holdings.checkOptions();
     rowCurrencies.checkRates();
-    holdings.getSubtotalCheck().checkRows(errors, hasTotalExposure || totalsCheck.hasTotalValue());
+    boolean hasTotalValue = hasTotalExposure || totalsCheck.hasTotal(Column.MARKET_VALUE);
+    holdings.getSubtotalCheck().checkRows(errors, hasTotalValue);
     // A file with ids alone sets no base currency, as none is needed to value it.
     names.setCurrencies(
         names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());
@@ -174,7 +179,18 @@ public final class PositionReader {
     books.values().forEach(this::checkBookTotal);
     totalsCheck.checkTotals(file, last, errors);
     errors.throwIfInvalid(layout.file());
+    if (!isExport
+        && !hasTotalValue
+        && !hasTotalQuantity
+        && !totalsCheck.hasTotal(Column.QUANTITY)) {
+      new PricedSubtotalCheck(bookList, names).checkRows(known, this::getLineNumber, errors);
+      errors.throwIfInvalid(layout.file());
+    }
     return file;
+  }
+
+  private long getLineNumber(Book book, long instrument) {
+    return Objects.requireNonNull(books.get(book.getId())).linesByInstrument.get(instrument);
   }
 
   /** A total row of the file would show a book's total that is read as a position. */

@@ -87,6 +87,11 @@ final class SubtotalCheck {
     hasCurrencyColumn = layout.hasColumn(Column.CURRENCY);
   }
 
+  /** Returns whether {@code text} has a word for a total. */
+  static boolean isTotalLabel(String text) {
+    return TOTAL_LABEL.matcher(text).find();
+  }
+
   /** Throws an {@link IllegalArgumentException} if this row, or one above it, is a total. */
   void addRow(
       CsvRecord record, long book, BigDecimal quantity, boolean hasPrice, BigDecimal value) {

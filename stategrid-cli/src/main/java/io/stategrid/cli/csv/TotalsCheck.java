@@ -48,11 +48,12 @@ final class TotalsCheck {
     return totalRow != null;
   }
 
-  /** Returns whether a total row declares the sum of the market values. */
-  boolean hasTotalValue() {
+  /** Returns whether a total row declares the sum of {@code column}. */
+  boolean hasTotal(Column column) {
     CsvRecord row = totalRow;
     return row != null
-        && layout.getTitles(Column.MARKET_VALUE).stream().anyMatch(title -> hasFigure(row, title));
+        && layout.titles().stream()
+            .anyMatch(title -> title.column() == column && hasFigure(row, title));
   }
 
   /** Keeps {@code record} and returns true if it is the total row. */

@@ -120,12 +120,6 @@ public final class ImportCommand extends ClusterCommand {
   String omittedBooksText = "refuse";
 
   @Option(
-      names = "--total-quantity",
-      paramLabel = "N",
-      description = "The expected sum of the signed quantities.")
-  @Nullable BigDecimal totalQuantity;
-
-  @Option(
       names = "--total-limit",
       paramLabel = "AMOUNT",
       description = "The expected sum of the books' limits.")
@@ -212,7 +206,7 @@ public final class ImportCommand extends ClusterCommand {
   private void checkFile(PositionFile file, PrintWriter output) {
     ControlTotals totals = file.totals();
     ControlTotals.checkTotal("--row-count", csv.rowCount, BigDecimal.valueOf(file.rowCount()));
-    ControlTotals.checkTotal("--total-quantity", totalQuantity, totals.quantity());
+    ControlTotals.checkTotal("--total-quantity", format.getTotalQuantity(), totals.quantity());
     ControlTotals.checkTotal("--total-exposure", format.getTotalExposure(), totals.exposure());
     ControlTotals.checkTotal("--total-limit", totalLimit, totals.limit());
     isPartial |= !file.hasPositionColumns();

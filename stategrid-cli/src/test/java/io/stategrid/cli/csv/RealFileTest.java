@@ -69,6 +69,13 @@ class RealFileTest {
           @;1,7,1.500E+03,9.92500E+01||1 7 1500 99.2500 148875.0000
           MV,Qty,Symbol;10,1,A;20,2,B;30,3,Total|--book=F;--column=instrument=3;--derive-prices|F A 1 10.0000 10.0000;F B 2 10.0000 20.0000
           @,CURRENCY,FX_RATE,BASE_CURRENCY,FILE_QUANTITY;1,A,1,10,EUR,1.1,USD,1||1 A 1 10.0000 11.0000
+          @;1,A,100,20;1,B,50,10;1,TOTAL,70,50;1,SUM,20,40||1 A 100 20.0000 2000.0000;1 B 50 10.0000 500.0000;1 TOTAL 70 50.0000 3500.0000;1 SUM 20 40.0000 800.0000
+          @;1,A,100,20;1,B,0,10;1,Total Market Fund,100,50;1,C,7,1||1 A 100 20.0000 2000.0000;1 B 0 10.0000 0.0000;1 Total Market Fund 100 50.0000 5000.0000;1 C 7 1.0000 7.0000
+          @;1,A,1,2;1,B,2,2;1,SUM,3,9;1,C,7,1;2,SUM,50,9;3,SUM,200,9||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;1 C 7 1.0000 7.0000;2 SUM 50 9.0000 450.0000;3 SUM 200 9.0000 1800.0000
+          @;1,A,1,2;1,B,2,2;1,SUM,3,9;1,C,7,1;Total,,13,||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;1 C 7 1.0000 7.0000
+          @;1,A,1,2;1,B,2,2;1,Total Return Swap,3,9;1,C,7,1||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 Total Return Swap 3 9.0000 27.0000;1 C 7 1.0000 7.0000
+          @,Type,Notional;1,ES,2,,Future,500000|--derive-prices;--multiplier=ES=50|1 ES 2 5000.0000 500000.0000
+          @,Type,MV;1,ES,2,5000,Future,500000;1,CALL,1,2,Option,150|--derive-prices;--multiplier=ES=50;--multiplier=CALL=100|1 ES 2 5000.0000 500000.0000;1 CALL 1 1.5000 150.0000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000
@@ -102,6 +109,21 @@ class RealFileTest {
           @;1,A,100,150;1,B,-300,400;1,TOTAL,-200,550||has the sum of the other rows' quantities
           @;1,A,100,150;1,B,-300,400;1,Total Equities,-200,550||has the sum of the other rows' quantities
           @;1,A,100,150;1,B,-300,400;1,Grand Total,-201,550||quantity=-201 is declared
+          @;1,A,100,20;1,B,-50,10;1,TOTAL,150,16.67;2,A,20,20||line 4: instrument="TOTAL" has the sum of adjacent rows
+          @;1,C,20,20;1,A,100,20;1,B,-30,10;1,SUM,70,30||line 5: instrument="SUM" has the sum of adjacent rows
+          @;1,Total Europe,150,16.67;1,A,100,20;1,B,50,10;1,C,20,20||line 2: instrument="Total Europe" has the sum of adjacent rows
+          @;1,7,100,20;1,B,0.5,10;1,Summe,100.5,30;1,C,20,20||has the sum of adjacent rows
+          @;1,A,100,20;1,B,-50,10;1,TOTAL,1,1500||has the sum of adjacent rows
+          @;1,A,100,20;1,B,-50,10;1,TOTAL,1,2500||has the sum of adjacent rows
+          @;1,A,100,20;1,TOTAL,100,20;1,C,20,20||has the sum of adjacent rows
+          @;1,A,100,20;2,B,50,10;DESK,TOTAL,150,30;3,C,20,20||has the sum of adjacent rows
+          @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;Total,4,,||has the sum of adjacent rows
+          @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;2,TOTAL,7,1||line 6: instrument="TOTAL" has the sum of adjacent rows in another book
+          @;1,A,100,20;1,B,7,1;1,C,50,10;1,Total Equities,150,16.67||names a category
+          @;1,A,100,20;1,B,7,1;1,C,50,10;1,Fixed Income,150,16.67||names a category
+          @,MV;1,ES,2,5000,730|--derive-prices;--multiplier=ES=50|may be a contract's unrealized profit
+          @,Type,Multiplier,MV;1,ES,2,,Future,50,730|--derive-prices|may be a contract's unrealized profit
+          @,Type,Multiplier,MV;1,EURUSD,1000,1.1,FX_FORWARD,1,12|--derive-prices|may be a contract's unrealized profit
           @,Type,MV;1,X,1000,150,Equity,-150000|--derive-prices|has the other sign
           book,instrument,qty,MV;1,X,1000,-150000|--derive-prices|has the other sign
           @,Side,MV;1,Cash,,,Long,-7|--derive-prices|contradicts quantity=-7
@@ -196,9 +218,6 @@ class RealFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "623: a profit looks like the value of a position at another price.",
-      withExceptions = AssertionFailedError.class)
   void refusesProfitOfFutureAsItsValue() {
     assertThrows(
         IllegalArgumentException.class,
@@ -206,9 +225,6 @@ class RealFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "230: TOTAL is also a ticker, and is compared only with the sum of its whole book.",
-      withExceptions = AssertionFailedError.class)
   void refusesPricedTotalOfPartOfBook() {
     assertThrows(
         IllegalArgumentException.class,

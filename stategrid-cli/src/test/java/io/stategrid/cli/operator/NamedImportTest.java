@@ -274,6 +274,15 @@ final class NamedImportTest {
     runOnFile("import", text, "--derive-prices").assertMatches(0, "total exposure 870");
   }
 
+  @Test
+  void tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered() throws IOException {
+    String text = "book,instrument,quantity,mark_price\nB,X,1,2\nB,Y,2,2\nB,SUM,3,9\nB,Z,7,1\n";
+    runOnFile("import", text).assertMatches(2, "line 4", "--total-quantity");
+    runOnFile("import", text, "--total-quantity=10").assertMatches(2, "the rows give 13");
+    runOnFile("import", text, "--total-quantity=13").assertMatches(0);
+    runOnFile("import", text).assertMatches(0, "total exposure 40");
+  }
+
   private OperatedCluster.Result runOnFile(String command, String text, String... options)
       throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, command, ".csv"), text);

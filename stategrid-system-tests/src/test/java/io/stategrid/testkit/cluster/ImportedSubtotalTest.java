@@ -20,18 +20,23 @@ class ImportedSubtotalTest {
 
   @Test
   void subtotalOfRowsThatAreNotAdjacentIsNoPosition() throws IOException {
-    assertSubtotalIsNoPosition("");
+    assertSubtotalIsNoPosition("Equities", "");
+  }
+
+  @Test
+  void subtotalWithQuantityOfRowsThatAreNotAdjacentIsNoPosition() throws IOException {
+    assertSubtotalIsNoPosition("Equities", "300");
   }
 
   @Test
   @ExpectedToFail(
-      value = "Rest of bug 230: with a quantity, the subtotal equals a position without a price.",
+      value = "Rest of bug 230: with such a label, the subtotal equals a position without a price.",
       withExceptions = AssertionFailedError.class)
-  void subtotalWithQuantityOfRowsThatAreNotAdjacentIsNoPosition() throws IOException {
-    assertSubtotalIsNoPosition("300");
+  void subtotalWithArbitraryLabelIsNoPosition() throws IOException {
+    assertSubtotalIsNoPosition("Alpha", "300");
   }
 
-  private void assertSubtotalIsNoPosition(String quantity) throws IOException {
+  private void assertSubtotalIsNoPosition(String label, String quantity) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("positions.csv"),
@@ -40,9 +45,9 @@ class ImportedSubtotalTest {
             1,SHARE A,100,10,1000
             1,BOND B,70,1,70
             1,SHARE C,200,10,2000
-            1,Equities,%s,,3000
+            1,%s,%s,,3000
             """
-                .formatted(quantity));
+                .formatted(label, quantity));
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     Main.createCommandLine()

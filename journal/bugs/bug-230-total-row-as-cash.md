@@ -24,6 +24,35 @@ Cash is therefore no longer the default for a row without a quantity. It needs a
 | Require the word alone | Rejected before, because funds and brokers have their own names. With the total and the registered name, such a row costs one option at its first import. |
 | Require the same of each row without a price | Refuses the unpriced bonds and private holdings for which the option exists. |
 
-**Still open.** Without a control total, such a subtotal passes if it has a quantity, and then equals a position without a price; or if it is labelled as cash. `ImportedSubtotalTest.subtotalWithQuantityOfRowsThatAreNotAdjacentIsNoPosition` is expected to fail.
-
 **Test.** Four further rows of `RealFileTest`; `NamedImportTest.cashWithoutDescriptionNeedsTotalOnlyUntilItsNameIsRegistered`.
+
+## Subtotals with a quantity and a price
+
+A priced `TOTAL` was compared only with the signed sum of its whole book. One of a section, of absolute quantities or of several books loaded, and so did `Total Equities`.
+
+**Fix.** `PricedSubtotalCheck` runs on a file that has passed every other check, and has no total of its quantities or values. It looks only at unregistered names, so a security needs that total at most once.
+
+- A name with a word for a total is refused if its quantity or value is the signed or absolute sum of two or more rows directly above or below it, within its book or over whole books. For one row, both must be equal.
+- A name that is only a category, such as `Equities` or `Total Bonds`, is refused at any figures. That covers most rows that are not adjacent.
+
+The options were compared by reasoning, and only the last was built.
+
+| Option | Result |
+| --- | --- |
+| Refuse each new name with such a word | It is the shortest rule, and needs no sum. But a fund's holdings with the ticker `SUM` or a `Total Market Fund` would need an operator at their first import, and fail each `--dry-run`, which reads no cluster. |
+| Compare with every run of rows in the file | Signed prefix sums are a random walk, so among 2M rows some run has nearly any quantity. Runs therefore start within the book, or at the start of a book. |
+| Refuse a name if any of its rows is a sum | A share that 2,000 books hold is a sum in some of them by chance. A total is one in nearly all, so half of the name's rows decide. |
+| Ignore the label, and require both the quantity and the value | Three rows of 1, 2 and 3 at one price are ordinary positions. |
+| A label and a sum, or a category | Chosen. It takes time in proportion to the rows, and reads none unless the file has such a name. |
+
+**Cost.** A new security whose round quantity is such a sum by chance needs `--total-quantity` once. `Total Return` is no label, because swaps with that name are new on many days.
+
+**Still open.** Without a control total, these load:
+
+- A priced subtotal with an arbitrary or registered label. `Alpha,300,10` below rows of 100 and 200 at 10 is byte for byte a file of three positions, so no fix exists that accepts that file.
+- A label with a word for a total and no common category, such as `Total Alpha`, over rows that are not adjacent. Only the first option finds it.
+- With `--derive-prices`, a subtotal of rows that are not adjacent, with a quantity or a label of cash. It equals a position without a price.
+
+`ImportedSubtotalTest.subtotalWithArbitraryLabelIsNoPosition` is expected to fail. It has the file of the earlier expected failure, with another label than `Equities`.
+
+**Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, 12 rows of its refusals and five of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.

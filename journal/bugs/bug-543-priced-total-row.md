@@ -11,6 +11,6 @@
 **Fix.** `Grand Total` and `Account Total` are the total row with or without a price. A new name such as `AAPL Total` is refused, and so is any row with such a word whose quantity is the sum of all others.
 A derived price must have the sign of the stated one, or be positive. The side applies to cash.
 
-**Not detected.** A priced subtotal whose label does not end in "Total", such as `Total Equities` beside other groups, looks like a fund. A control total shows it. It is the README's row 230.
+A priced subtotal whose label does not end in "Total", such as `Total Equities` beside other groups, still looked like a fund. [Bug 230](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) has the later rule.
 
 **Test.** Nine rows of `RealFileTest`. The tester's scripts pass on real processes.

@@ -7,6 +7,19 @@
 **Cause.** A settled future has a market value of 0 at any price, and the value outranked the price.
 
 **Fix.** A value of 0 never replaces a stated price that contradicts it, and gives no price to a future, a forward, a swap or a CFD. A worthless share or option without a price still loads.
-A market value that is a future's unrealized profit, and not 0, still replaces the price, as the option documents.
 
 **Test.** `RealFileTest.refusesByCause`.
+
+## A value that is the unrealized profit
+
+Two futures at 5,000 with a multiplier of 50 and a value of 730 got a mark of 7.3.
+
+**Fix.** No price is derived for a future, a forward, a swap or a CFD, unless the column's title has "notional" or "exposure". Without such a type, none is derived beside a multiplier above 1 from a value below a fifth of what the stated price gives.
+The types `FUTR` and `FX_FORWARD` count too.
+
+**Rejected.** Refusing each contradiction beside a multiplier would refuse options whose last price is older than their value, which is ordinary.
+
+**Still open.** A row without a type that has no price, no multiplier above 1, or a profit of a fifth of its notional value or more. It equals an option without a price, a share with a foreign price, or an option that has fallen, which are the rows for which the option exists.
+No fix exists that accepts those.
+
+**Test.** `RealFileTest.refusesProfitOfFutureAsItsValue`, three of its refusals and two valid files. `refusesProfitOfFutureWithoutTypeOrPrice` is expected to fail.

@@ -9,6 +9,6 @@
 **Fix.** A new one-word name such as `Total` or `Subtotal` is refused. The tickers `TOTAL` and `SUM` are refused if they have the sum of their book's other quantities. Only `file_quantity` and `row_count` exempt a file.
 Longer names such as `Total Market Fund` are not compared with their book, because two equal round quantities are common.
 
-**Open.** A later test still loaded a priced `TOTAL` of a part of its book, and one of absolute quantities. No fix was tried; `refusesPricedTotalOfPartOfBook` is expected to fail.
+A later test still loaded a priced `TOTAL` of a part of its book, and one of absolute quantities. [Bug 230](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) has their fix.
 
 **Test.** Six rows of `RealFileTest.refusesByCause`.

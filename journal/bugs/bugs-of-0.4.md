@@ -233,10 +233,12 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 622 | [A row that was commented out with `#` was imported](bug-622-comment-row-is-imported.md) |
 | 623 | [`--derive-prices` gave a future no exposure](bug-623-derived-price-of-zero.md) |
 | 624 | [Two `audit` processes ran on copies of one archive](bug-624-two-audits-on-copies.md) |
-| 625 | [Open: resuming the firm clears a 0.4 book's own halt that starts with `firm: `](bug-625-own-halt-with-firm-prefix.md) |
+| 625 | [Resuming the firm cleared a 0.4 book's own halt that starts with `firm: `](bug-625-own-halt-with-firm-prefix.md) |
 | 640 | [Four kinds of priced total were still loaded](bug-640-priced-subtotals-load.md) |
 | 643 | [An export's end ignored a venue's clock that was ahead](bug-643-export-end-ignores-venue-clock.md) |
 | 645 | [An edited export doubled a fill of its first seconds](bug-645-edited-export-doubles-fill.md) |
+| 740, 742 | [A halted book was exported as reconciled](bug-740-halt-hides-unreconciled-book.md) |
+| 741 | [A repeated import after a restore reset a lowered limit](bug-741-reload-resets-limit.md) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
 | 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
 | 660 | [A close beside one crash ends as `CLOSED`, although the cluster needs that directory](bug-660-close-beside-crash.md) |

@@ -108,8 +108,12 @@ final class FirmPropagation {
         });
   }
 
-  /** Clears each copy of a halt that is not in {@code firmHalts}. Returns whether there was one. */
-  static boolean propagateResumption(Grid grid, List<Halt> firmHalts) {
+  /**
+   * Clears each copy of a halt that is not in {@code firmHalts}, and returns whether there was one.
+   * Release 0.4 stored a book's own halt with the prefix as it stored a copy, so such a halt is
+   * cleared only by its own {@code resumedReason}, which may be empty.
+   */
+  static boolean propagateResumption(Grid grid, List<Halt> firmHalts, String resumedReason) {
     Set<String> keptReasons =
         firmHalts.stream()
             .map(halt -> Halt.FIRM_PREFIX + halt.reason())
@@ -129,7 +133,9 @@ final class FirmPropagation {
                           .filter(reason ->
                               book != Firm.KEY
                                   && reason.startsWith(Halt.FIRM_PREFIX)
-                                  && !keptReasons.contains(reason))
+                                  && !keptReasons.contains(reason)
+                                  && (reason.equals(Halt.FIRM_PREFIX + resumedReason)
+                                      || !HaltSet.hasUnmarkedHalt(row, reason)))
                           .forEach(reason -> copies.add(Map.entry(book, reason))));
           if (mapConcurrently(
                   copies,

@@ -13,11 +13,15 @@ import java.util.List;
  * if a book has only the unspecified one, which {@link BookLimit#halted} shows.
  *
  * @param halted whether any of them admits no order
- * @param halts one line for each: its time, whether it is reduce-only, and its reason
+ * @param halts one line for each: its time, whether it is reduce-only, and its reason. A copy of
+ *     the firm's halt starts with {@link #COPY_MARKER}, unless release 0.4 has stored it.
  */
 record HaltSet(boolean halted, String halts) {
   static final Table<HaltSet> TABLE = Table.of("risk.halts", HaltSet.class);
   static final BooleanField<HaltSet> HALTED = TABLE.getSchema().getBooleanField("halted");
+
+  /** It is the sign of the time, which the parser accepts. */
+  private static final String COPY_MARKER = "+";
 
   static Row<HaltSet> createRow(RiskScope scope) {
     return TABLE.newRow().setKey(scope.getRowKey());
@@ -48,6 +52,14 @@ record HaltSet(boolean halted, String halts) {
     return halts;
   }
 
+  /** Returns whether the halt is stored without the marker, as a book's own halt always is. */
+  static boolean hasUnmarkedHalt(Row<HaltSet> row, String reason) {
+    return row.get()
+        .halts()
+        .lines()
+        .anyMatch(line -> !line.startsWith(COPY_MARKER) && line.split(" ", 3)[2].equals(reason));
+  }
+
   static void storeHalts(Row<HaltSet> row, List<Halt> halts) {
     if (halts.isEmpty()) {
       row.delete();
@@ -56,8 +68,17 @@ record HaltSet(boolean halted, String halts) {
     row.set(
         new HaltSet(
             halts.stream().anyMatch(halt -> !halt.reduceOnly()),
-            halts.stream()
-                .map(halt -> halt.timeMs() + " " + halt.reduceOnly() + " " + halt.reason())
-                .collect(joining("\n"))));
+            halts.stream().map(halt -> formatLine(row, halt)).collect(joining("\n"))));
+  }
+
+  private static String formatLine(Row<HaltSet> row, Halt halt) {
+    boolean isCopy =
+        halt.reason().startsWith(Halt.FIRM_PREFIX) && !hasUnmarkedHalt(row, halt.reason());
+    return (isCopy ? COPY_MARKER : "")
+        + halt.timeMs()
+        + " "
+        + halt.reduceOnly()
+        + " "
+        + halt.reason();
   }
 }

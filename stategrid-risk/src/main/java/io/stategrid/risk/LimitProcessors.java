@@ -120,13 +120,17 @@ final class LimitProcessors {
     if (limit.getBoolean(BookLimit.HALTED)) {
       return RiskStatus.HALTED;
     }
-    if (limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
-        || !BookUpgrade.hasValidAmounts(context, limit)
-        || !BookSources.hasValidLease(context, limit)
-        || LossConfirmation.isPending(context)) {
+    if (isUnreconciled(context, limit)) {
       return RiskStatus.UNRECONCILED;
     }
     return context.isRowMemoryLow() ? RiskStatus.ROW_MEMORY_LOW : RiskStatus.APPLIED;
+  }
+
+  static boolean isUnreconciled(ProcessorContext context, Row<BookLimit> limit) {
+    return limit.getInt(BookLimit.UNRECONCILED_ORDER_COUNT) != 0
+        || !BookUpgrade.hasValidAmounts(context, limit)
+        || !BookSources.hasValidLease(context, limit)
+        || LossConfirmation.isPending(context);
   }
 
   /**

@@ -52,6 +52,16 @@ final class LoadProcessors {
         result);
   }
 
+  static void checkReconciliation(
+      ProcessorContext context, Value<AmountArguments> unused, Value<RiskResult> result) {
+    Row<BookLimit> limit = BookRows.getLimitRow(context);
+    RiskStatus status =
+        limit.exists() && LimitProcessors.isUnreconciled(context, limit)
+            ? RiskStatus.UNRECONCILED
+            : LimitProcessors.checkBook(context, limit);
+    BookRows.finishUpdate(context, status, BookRows.getExposureRow(context), limit, result);
+  }
+
   static void restoreBook(
       ProcessorContext context, Value<BookArguments> arguments, Value<LoadResult> result) {
     BookArguments book = arguments.get();

@@ -230,7 +230,7 @@ public final class RiskControls {
   public boolean resumeScope(RiskScope scope, String reason) {
     boolean wasHalted = changeHalt(scope, Action.RESUME, reason);
     if (scope.kind() == RiskScope.Kind.FIRM) {
-      wasHalted |= completeFirmResumption();
+      wasHalted |= completeFirmResumption(reason);
     }
     return wasHalted;
   }
@@ -240,8 +240,12 @@ public final class RiskControls {
    * #resumeScope} has missed. Returns whether a book had one.
    */
   public boolean completeFirmResumption() {
+    return completeFirmResumption("");
+  }
+
+  private boolean completeFirmResumption(String resumedReason) {
     refreshFirmHalts(grid);
-    return FirmPropagation.propagateResumption(grid, readHalts(RiskScope.FIRM));
+    return FirmPropagation.propagateResumption(grid, readHalts(RiskScope.FIRM), resumedReason);
   }
 
   /**

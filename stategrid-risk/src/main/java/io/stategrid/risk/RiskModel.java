@@ -93,6 +93,15 @@ public final class RiskModel {
       Processor.of(
           "risk.check_book", 1, AmountArguments.class, RiskResult.class, LoadProcessors::checkBook);
 
+  /** Works as {@link #CHECK_BOOK} does, but reports a halted book as unreconciled if it is both. */
+  public static final Processor<AmountArguments, RiskResult> CHECK_RECONCILIATION =
+      Processor.of(
+          "risk.check_reconciliation",
+          1,
+          AmountArguments.class,
+          RiskResult.class,
+          LoadProcessors::checkReconciliation);
+
   /** Sets or clears the halt of a book that has the {@link Halt#UNSPECIFIED_REASON}. */
   public static final Processor<HaltArguments, RiskResult> SET_HALTED =
       Processor.of(
@@ -423,6 +432,7 @@ public final class RiskModel {
             LossConfirmation.MARK_LOST_BOOK,
             CHECK_MARK,
             CHECK_BOOK,
+            CHECK_RECONCILIATION,
             CLOSE_ORDER,
             ACCEPT_ORDER_QUANTITY,
             CREATE_BOOK,

@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** What the hierarchy and the firm's halts bind, also after an outage or a loss. */
 @Timeout(60)
@@ -123,15 +122,30 @@ class FirmControlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "625: the stored halt equals a copy of the firm's.",
-      withExceptions = AssertionFailedError.class)
   void resumptionKeepsOwnHaltOfEarlierReleaseWithFirmPrefix() {
-    RiskScope book = RiskScope.ofBook(3);
-    HaltProcessor.changeHalt(firm.grid, book, HaltProcessor.Action.HALT, "firm: audit");
+    storeHaltOfRelease4(3, "firm: audit");
     controls.haltScope(FIRM, "outage", false);
     controls.resumeScope(FIRM, "outage");
+    controls.completeFirmResumption();
     assertEquals(RiskStatus.HALTED, firm.reserveDirectly(3));
+    controls.resumeScope(RiskScope.ofBook(3), "firm: audit");
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+  }
+
+  @Test
+  void resumptionClearsCopyOfEarlierRelease() {
+    HaltProcessor.changeHalt(firm.grid, FIRM, HaltProcessor.Action.HALT, "upgrade");
+    storeHaltOfRelease4(3, "firm: upgrade");
+    assertEquals(HALTED, firm.reserveDirectly(3));
+    controls.resumeScope(FIRM, "upgrade");
+    assertEquals(APPLIED, firm.reserveDirectly(3));
+  }
+
+  private void storeHaltOfRelease4(long book, String reason) {
+    RiskScope scope = RiskScope.ofBook(book);
+    HaltProcessor.changeHalt(firm.grid, scope, HaltProcessor.Action.HALT, reason);
+    firm.cluster.putRecord(
+        book, HaltSet.TABLE, scope.getRowKey(), new HaltSet(true, "1000 false " + reason));
   }
 
   @Test

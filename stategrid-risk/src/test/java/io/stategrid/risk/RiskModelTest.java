@@ -184,7 +184,7 @@ class RiskModelTest {
             .filter(Objects::nonNull)
             .sorted()
             .toList());
-    assertEquals(52, config.getProcessors().size());
+    assertEquals(53, config.getProcessors().size());
   }
 
   @Property(tries = 50, seed = "1")

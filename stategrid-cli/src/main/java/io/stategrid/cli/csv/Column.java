@@ -25,6 +25,7 @@ enum Column {
   EXECUTIONS_CHECKSUM(0, "executionschecksum"),
   HAS_OTHER_LIMITS(0, "hasotherlimits"),
   LIMITS_CHECKSUM(0, "limitschecksum"),
+  VENUE_LEAD_SECONDS(0, "venueleadseconds"),
   MARK_INVALID(0, "markinvalid"),
   UNMARKED(0, "unmarked"),
   ROW_COUNT(0, "rowcount"),

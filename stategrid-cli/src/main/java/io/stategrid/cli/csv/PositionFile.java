@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredTitles the columns that an import does not use
  * @param rowCount the number of rows below the header, without blank rows and the total row
  * @param hasPositionColumns false for a file of limits, which says nothing about positions
+ * @param venueLeadSeconds how far the times of an export's executions may follow its scan
  */
 public record PositionFile(
     List<Book> books,
@@ -24,9 +25,10 @@ public record PositionFile(
     @Nullable BigDecimal marketValueSum,
     List<String> ignoredTitles,
     long rowCount,
-    boolean hasPositionColumns) {
+    boolean hasPositionColumns,
+    long venueLeadSeconds) {
   /** Creates the file that an export of {@code books} writes. */
-  public PositionFile(List<Book> books, FileNames names) {
+  public PositionFile(List<Book> books, FileNames names, long venueLeadSeconds) {
     this(
         books,
         names,
@@ -34,7 +36,8 @@ public record PositionFile(
         null,
         List.of(),
         countExportedRows(books),
-        true);
+        true,
+        venueLeadSeconds);
   }
 
   static long countExportedRows(List<Book> books) {
@@ -50,7 +53,8 @@ public record PositionFile(
         marketValueSum,
         ignoredTitles,
         rowCount,
-        hasPositionColumns);
+        hasPositionColumns,
+        venueLeadSeconds);
   }
 
   public long getPositionCount() {

@@ -5,6 +5,7 @@ import io.stategrid.risk.Firm;
 import io.stategrid.risk.MarkTimes;
 import io.stategrid.risk.NameKind;
 import io.stategrid.risk.Registry;
+import io.stategrid.risk.VenueClocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class PositionReader {
   private @Nullable CsvRecord firstCommentRecord;
   private long commentCount;
   private long rowCount;
+  private long venueLeadSeconds;
 
   private PositionReader(CsvLayout layout, PositionFormat format, KnownNames known)
       throws IOException {
@@ -170,7 +172,8 @@ public final class PositionReader {
             holdings.getMarketValueSum(),
             layout.getIgnoredTitles(),
             rowCount,
-            layout.hasColumn(Column.QUANTITY));
+            layout.hasColumn(Column.QUANTITY),
+            venueLeadSeconds);
     if (!totalsCheck.hasTotalRow() && TruncationCheck.isTruncated(layout, fields, last)) {
       errors.addError(
           last,
@@ -228,6 +231,7 @@ public final class PositionReader {
     if (!stateColumns.isEmpty()) {
       readState(record, entry);
     }
+    readVenueLead(record);
     if (!fields.isEmpty(record, Column.HAS_OTHER_LIMITS)
         && fields.readFlag(record, Column.HAS_OTHER_LIMITS)) {
       entry.book.setOtherLimits(true);
@@ -286,6 +290,15 @@ public final class PositionReader {
       throw fields.createError(
           record, Column.LIMIT, "differs from the book's limit on line " + entry.limitLine);
     }
+  }
+
+  private void readVenueLead(CsvRecord record) {
+    long leadSeconds = fields.readOptionalCount(record, Column.VENUE_LEAD_SECONDS);
+    long maxLeadSeconds = VenueClocks.MAX_LEAD_MS / 1000;
+    if (leadSeconds > maxLeadSeconds) {
+      throw fields.createError(record, Column.VENUE_LEAD_SECONDS, "exceeds " + maxLeadSeconds);
+    }
+    venueLeadSeconds = Math.max(venueLeadSeconds, leadSeconds);
   }
 
   private void readState(CsvRecord record, BookEntry entry) {

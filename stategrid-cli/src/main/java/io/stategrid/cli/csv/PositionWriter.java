@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -80,6 +82,15 @@ public final class PositionWriter {
     if (books.stream().anyMatch(Book::hasUnmarkedPositions)) {
       markColumns.add(Column.UNMARKED);
     }
+    Map<Column, String> fileValues = new LinkedHashMap<>();
+    if (limitsChecksum != 0) {
+      fileValues.put(Column.LIMITS_CHECKSUM, Long.toString(limitsChecksum));
+    }
+    if (content.venueLeadSeconds() != 0) {
+      fileValues.put(Column.VENUE_LEAD_SECONDS, Long.toString(content.venueLeadSeconds()));
+    }
+    fileValues.put(Column.FILE_QUANTITY, formatQuantity(content.totals().quantity()));
+    fileValues.put(Column.ROW_COUNT, Long.toString(PositionFile.countExportedRows(books)));
     writer.writeRecord(
         Stream.of(
                 Column.REQUIRED,
@@ -88,15 +99,11 @@ public final class PositionWriter {
                 hasOtherLimits ? List.of(Column.HAS_OTHER_LIMITS) : List.<Column>of(),
                 markColumns,
                 names.hasInstruments() ? TERMS : List.<Column>of(),
-                limitsChecksum != 0 ? List.of(Column.LIMITS_CHECKSUM) : List.<Column>of(),
-                List.of(Column.FILE_QUANTITY, Column.ROW_COUNT))
+                List.copyOf(fileValues.keySet()))
             .flatMap(List::stream)
             .map(Column::getTitle)
             .toList());
-    List<String> totals =
-        new ArrayList<>(limitsChecksum != 0 ? List.of(Long.toString(limitsChecksum)) : List.of());
-    totals.add(formatQuantity(content.totals().quantity()));
-    totals.add(Long.toString(PositionFile.countExportedRows(books)));
+    List<String> totals = List.copyOf(fileValues.values());
     books.stream()
         .sorted(Comparator.comparing(Book::getId, compareIds(names::formatBook)))
         .forEachOrdered(

@@ -81,6 +81,8 @@ record ControlFile(
   /** The value of a reduce-only halt in {@link #listValues}. */
   static final String REDUCE_ONLY_VALUE = "reduce-only";
 
+  private static final String PREFIXED_HALT_REASON = "import: a halt that the firm lacked";
+
   private static final int MAX_CHANGE_LENGTH = 500;
 
   private static final JsonMapper MAPPER =
@@ -276,6 +278,7 @@ record ControlFile(
     for (BookEntry book : books) {
       RiskScope scope = RiskScope.ofBook(registry.getBookId(book.name()));
       restoreBook(controls, registry, scope, book);
+      restorePrefixedHalts(controls, scope, book.halts());
     }
     for (String name : detachedBooks) {
       long book = registry.getBookId(name);
@@ -342,6 +345,26 @@ record ControlFile(
       controls.changeLimits(scope, change);
     }
     restoreHalts(controls, scope, parent.halts());
+  }
+
+  /** Release 0.4 allowed the firm's prefix in a book's own halt, which now needs another reason. */
+  private void restorePrefixedHalts(RiskControls controls, RiskScope scope, List<Halt> halts) {
+    List<Halt> ownHalts =
+        halts.stream()
+            .filter(halt -> halt.reason().startsWith(Halt.FIRM_PREFIX))
+            .filter(halt ->
+                !hasReason(
+                    parents.getLast().halts(), halt.reason().substring(Halt.FIRM_PREFIX.length())))
+            .filter(halt -> !hasReason(controls.readHalts(scope), halt.reason()))
+            .toList();
+    if (!ownHalts.isEmpty()) {
+      boolean isReduceOnly = ownHalts.stream().allMatch(Halt::reduceOnly);
+      restoreHalts(controls, scope, List.of(new Halt(PREFIXED_HALT_REASON, isReduceOnly, 0)));
+    }
+  }
+
+  private static boolean hasReason(List<Halt> halts, String reason) {
+    return halts.stream().anyMatch(halt -> halt.reason().equals(reason));
   }
 
   /** A full halt stays full. The firm's halt sets its own copies in the books. */

@@ -105,7 +105,11 @@ public final class ExportCommand extends ClusterCommand {
               ? scanEndTimeMs + VenueClocks.MAX_LEAD_MS
               : VenueClocks.readLatestTimeMs(grid, booksWithSources, scanEndTimeMs);
       awaitChecks(0);
-      file = new PositionFile(books, FileNames.lookUpNames(new Registry(grid), books));
+      file =
+          new PositionFile(
+              books,
+              FileNames.lookUpNames(new Registry(grid), books),
+              Math.ceilDiv(endTimeMs - scanEndTimeMs, 1000));
       ControlFile parents = ControlFile.readParents(grid, books);
       Predicate<String> isBoundByFirm = parents.selectBooksBoundByFirm();
       for (Book book : books) {
@@ -191,6 +195,10 @@ public final class ExportCommand extends ClusterCommand {
     } else if (runsUpdates) {
       awaitChecks(MAX_PENDING_CHECK_COUNT - 1);
       pendingChecks.add(new BookCheck(book, StoredBooks.isUnreconciledAsync(grid, stored)));
+    } else if (stored.limit != null && (stored.limit.hasSources() || grid.getLossEpoch() != 0)) {
+      // Only an update shows that no lease has expired, and that a loss is confirmed.
+      unreconciledBooks.add(stored.id);
+      state = state.withMissingReports();
     }
     book.setState(state);
   }
@@ -206,7 +214,8 @@ public final class ExportCommand extends ClusterCommand {
     }
   }
 
-  private Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
+  /** {@code clock} is null if the book's partition, or an earlier one, ran no update. */
+  Book copyBook(Grid grid, StoredBook stored, @Nullable MarkClock clock) {
     Book book = new Book(stored.id);
     if (stored.limit != null) {
       book.setLimit(stored.limit.limit());

@@ -68,6 +68,7 @@ final class FileComparison {
   private final Set<Long> booksLosingExecutions = new TreeSet<>();
   private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
+  private final Set<Long> booksKeepingLimits = new TreeSet<>();
   private final List<Long> booksToHalt = new ArrayList<>();
   private final Set<Long> booksAwaitingLimits = new TreeSet<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
@@ -141,6 +142,19 @@ final class FileComparison {
     }
     loadedLimitsByBook.forEach(correctedLimitsByBook::remove);
     return true;
+  }
+
+  /** Keeps each limit that has changed since this name's import loaded the file's value. */
+  void keepChangedLimits(Map<Long, Long> loadedLimitsByBook) {
+    loadedLimitsByBook.forEach((book, limit) -> {
+      if (correctedLimitsByBook.remove(book, limit)) {
+        booksKeepingLimits.add(book);
+      }
+    });
+  }
+
+  Set<Long> getBooksKeepingLimits() {
+    return booksKeepingLimits;
   }
 
   /** Returns whether the import must not proceed. */

@@ -177,7 +177,8 @@ public final class ImportCommand extends ClusterCommand {
       if (markTimes.endTimeMs() != 0) {
         cutoff.setExportTimes(markTimes.startTimeMs(), markTimes.endTimeMs());
       } else if (dropsHistory || file.books().stream().anyMatch(ImportCommand::hasExecutions)) {
-        cutoff.setExportTimes(cutoff.getFileTimeMs(), cutoff.getFileTimeMs());
+        cutoff.setExportTimes(
+            cutoff.getFileTimeMs(), cutoff.getFileTimeMs() + file.venueLeadSeconds() * 1000);
       }
       return importFile(connection, grid, file, importName, output);
     }
@@ -307,6 +308,10 @@ public final class ImportCommand extends ClusterCommand {
       }
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       comparison = compareFile(grid, file, options);
+      if (overwrites && claim.hasCompletedBefore()) {
+        // A new cutoff or an accepted loss reloads the positions, which must not reset a limit.
+        comparison.keepChangedLimits(loadedLimits);
+      }
       correctsLimits =
           correctsLimits
               && comparison.restrictLimitCorrections(loadedLimits, claim.hasOtherBooks())
@@ -314,6 +319,12 @@ public final class ImportCommand extends ClusterCommand {
               && !(comparison.hasObstacles() && comparison.getMissingPositionCount() > 0);
     }
     comparison.printResult(output);
+    if (!comparison.getBooksKeepingLimits().isEmpty()) {
+      output.printf(
+          "These books keep their limits, which have changed since this name's import: %s. To set"
+              + " the file's, pass another --name.%n",
+          FileComparison.formatNames(new Registry(grid), comparison.getBooksKeepingLimits()));
+    }
     if (claim.hadEarlierRun() && (correctsLimits || !comparison.hasObstacles())) {
       List<Book> books = new ArrayList<>(comparison.getUnlistedBooks());
       file.books().stream().filter(book -> book.getLimit() == null).forEach(books::add);

@@ -177,7 +177,7 @@ final class PositionLoader {
 
   private void submitBook(Book book) {
     Long limit = book.getLimit();
-    if (limit == null) {
+    if (limit == null || comparison.getBooksKeepingLimits().contains(book.getId())) {
       return;
     }
     BookState state = book.getState();

@@ -207,7 +207,11 @@ final class ReconcileRun {
           "its orders precede an upgrade or its limit, so it needs a statement or, without a"
               + " gateway, --confirm");
     }
-    if (reasons.isEmpty() && check.status() == RiskStatus.UNRECONCILED) {
+    StatementResult reconciliation =
+        check.status() == RiskStatus.HALTED
+            ? updateBook(RiskModel.CHECK_RECONCILIATION, book, new AmountArguments(0))
+            : check;
+    if (reasons.isEmpty() && reconciliation.status() == RiskStatus.UNRECONCILED) {
       reasons.add(
           "a gateway's lease has expired, or a loss was accepted; for a loss, repeat the imports,"
               + " limits and halts that may be lost, and pass --confirm-loss");

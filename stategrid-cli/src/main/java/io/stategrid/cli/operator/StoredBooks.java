@@ -172,7 +172,7 @@ final class StoredBooks {
         || (book.limit.stage() != BookLimit.Stage.CURRENT && !book.limit.hasSources())) {
       return CompletableFuture.completedFuture(false);
     }
-    return grid.updateAsync(RiskModel.CHECK_BOOK, book.id, new AmountArguments(0))
+    return grid.updateAsync(RiskModel.CHECK_RECONCILIATION, book.id, new AmountArguments(0))
         .thenApply(check -> {
           RiskResult result = check.value();
           return result == null || result.status() == RiskStatus.UNRECONCILED;

@@ -225,6 +225,16 @@ class RealFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "623: the row equals that of an option without a price.",
+      withExceptions = AssertionFailedError.class)
+  void refusesProfitOfFutureWithoutTypeOrPrice() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> readText("@,MV;1,ES,2,,730", "--derive-prices;--multiplier=ES=50"));
+  }
+
+  @Test
   void refusesPricedTotalOfPartOfBook() {
     assertThrows(
         IllegalArgumentException.class,

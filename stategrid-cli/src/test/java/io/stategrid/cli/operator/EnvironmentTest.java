@@ -118,7 +118,7 @@ final class EnvironmentTest {
     Path target = Files.writeString(directory.resolve("backup.csv"), "previous export");
     PositionWriter.writeFile(
         Files.createSymbolicLink(directory.resolve("link.csv"), target),
-        new PositionFile(List.of(), new FileNames()));
+        new PositionFile(List.of(), new FileNames(), 0));
     assertTrue(Files.readString(target).startsWith("book,instrument"));
   }
 

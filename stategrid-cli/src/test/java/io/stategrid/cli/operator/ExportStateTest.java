@@ -29,7 +29,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -188,6 +190,26 @@ final class ExportStateTest {
   }
 
   @Test
+  void importRestoresOwnHaltOfEarlierReleaseWithFirmPrefix() {
+    record HaltSet(boolean halted, String halts) {}
+    cluster.runCommand("halt", "--book=1", "--reason=audit").assertMatches(0);
+    grid.put(
+            Table.of("risk.halts", HaltSet.class),
+            1,
+            "BOOK",
+            new HaltSet(true, "1 false firm: audit"))
+        .getValueOrThrow();
+    cluster.runCommand("export", export).assertMatches(0);
+
+    for (OperatedCluster target : List.of(cluster, other)) {
+      target.runCommand("import", export).assertMatches(0);
+      assertEquals(RiskStatus.HALTED, reserveOrder(target, 1));
+      target.runCommand("resume", "--book=1").assertMatches(0, "Cleared");
+      assertEquals(RiskStatus.APPLIED, reserveOrder(target, 1));
+    }
+  }
+
+  @Test
   void failedExportKeepsFilesOfPreviousOne() throws IOException {
     cluster.runCommand("halt", "--book=1", "--reason=news").assertMatches(0);
     cluster.runCommand("export", export).assertMatches(0);
@@ -285,8 +307,7 @@ final class ExportStateTest {
         .assertMatches(1, "halted is true in the file");
   }
 
-  @Test
-  void otherClusterHaltsBookWhoseLeaseHadExpired() {
+  private void registerSourceWithExpiredLease() {
     record Lease(long expiryMs, long lossEpoch, long createTimeMs) {}
     Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");
     venue.applyStatement(
@@ -295,6 +316,41 @@ final class ExportStateTest {
         new Statement(System.currentTimeMillis(), List.of(), List.of()));
     grid.put(Table.ofReplicasOnly("risk.source_leases", Lease.class), 1, 0, new Lease(1, 0, 1))
         .getValueOrThrow();
+  }
+
+  @Test
+  void haltDoesNotHideExpiredLease() {
+    registerSourceWithExpiredLease();
+    cluster.runCommand("halt", "--firm", "--reason=outage").assertMatches(0);
+
+    cluster.runCommand("reconcile").assertMatches(1, "lease has expired", "it is halted");
+    cluster.runCommand("export", export).assertMatches(0, "[1] are unreconciled");
+    cluster.runCommand("import", export).assertMatches(0);
+    other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    other.runCommand("resume", "--firm").assertMatches(0);
+    assertEquals(RiskStatus.HALTED, reserveOrder(other, 1));
+  }
+
+  @Test
+  void bookWithSourceIsExportedAsUnreconciledIfNoUpdateRuns() throws IOException {
+    cluster.runCommand("import", writeFile("2,7,100,10,10000,")).assertMatches(0);
+    registerSourceWithExpiredLease();
+    Map<Long, Boolean> openOrderFlagsByBook = new HashMap<>();
+
+    StoredBooks.scanBooks(
+        grid,
+        _ -> false,
+        stored ->
+            openOrderFlagsByBook.put(
+                stored.id,
+                new ExportCommand().copyBook(grid, stored, null).getState().hasOpenOrders()));
+
+    assertEquals(Map.of(1L, true, 2L, false), openOrderFlagsByBook);
+  }
+
+  @Test
+  void otherClusterHaltsBookWhoseLeaseHadExpired() {
+    registerSourceWithExpiredLease();
 
     cluster
         .runCommand("export", export)
@@ -350,9 +406,19 @@ final class ExportStateTest {
   }
 
   @Test
-  @ExpectedToFail("643: only FILE.marks.json has the lead of the venue's clock.")
   void exportWithoutTimesEndsAfterTradeOfVenueWhoseClockIsAhead() throws IOException {
     assertHaltForTradeOfVenueWhoseClockIsAhead(false);
+  }
+
+  @Test
+  @ExpectedToFail("643: only a source measures the lead of a venue's clock.")
+  void exportEndsAfterTradeOfNoSourceWhoseTimeIsAhead() throws IOException {
+    long tradeTimeMs = System.currentTimeMillis() + 50_000;
+    bookTrade(cluster, tradeTimeMs);
+    cluster.runCommand("export", export).assertMatches(0);
+    long endTimeMs = MarkTimeFile.readFile(export).endTimeMs();
+    // After a pause of 50 s, the export would include that time without any lead.
+    assertTrue(endTimeMs > Math.max(tradeTimeMs, System.currentTimeMillis()));
   }
 
   private void assertHaltForTradeOfVenueWhoseClockIsAhead(boolean hasTimes) throws IOException {

@@ -1,0 +1,13 @@
+# A repeated import after a restore reset a lowered limit
+
+**Found by** independent, model-run testing.
+
+**Symptom.** A limit was lowered from the file's 100,000 to 2,000 before a backup. After the restore, the day's import was repeated with `--overwrite`, as the manual says, and the book granted 50,000.
+
+**Cause.** Since [O41](bug-o41-overwrite-keeps-cutoff.md), an accepted loss or a corrected cutoff loads a completed file again. That treated it as a new file, whose limits replace the cluster's.
+
+**Fix.** Such a reload keeps a limit if the book's claim shows that this name has loaded the file's value before, and names those books. The claim is in the book's partition, so a book that has lost it gets the file's limit.
+
+**Not changed.** The reload sets the file's mark prices, as every overwrite does. The restore's procedure publishes prices after the imports.
+
+**Test.** `PositionCutoffTest.reloadOfCompletedNameKeepsLimitThatHasChangedSince`.

@@ -6,11 +6,12 @@
 
 **Cause.** A bust of a quantity that its trade never had shows a missed correction. A row of 0.4 has no versions, so they were rebuilt as 10 and 0, without the 6 that the row still had.
 
-**Fix.** That quantity counts as known until the row's versions are saved. It does not become a version, because its time is unknown: a missed correction on the wrong side of it would change the position.
-Such a correction saves the versions first, so its statement still halts the book.
+**Fix.** That quantity counts as known while the row has one amendment. It does not become a version, because its time is unknown: a missed correction on the wrong side of it would change the position.
+Such a correction adds a version first, so its statement still halts the book.
+The first fix kept the quantity only until the versions were saved. A bust that the venue resent before the first statement saved them, and that statement still halted the book.
 
-**Cost.** None. If the venue resends the bust after the upgrade and before the first statement, that statement still halts the book.
+**Cost.** None.
 
-**On real processes.** The tester's upgrade with a gateway halted the book before, and now reconciles it.
+**On real processes.** The tester's upgrade with a gateway halted the book before, and now reconciles it. So does the same with a resent bust.
 
-**Test.** `StatementCheckTest.statementRepeatsBustOfCorrectedTradeThatRelease4HasBooked`.
+**Test.** `StatementCheckTest.statementRepeatsBustOfCorrectedTradeThatRelease4HasBooked` and `statementRepeatsResentBustOfCorrectedTradeThatRelease4HasBooked`.

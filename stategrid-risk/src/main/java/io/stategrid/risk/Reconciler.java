@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,9 @@ public final class Reconciler {
   public static final Duration LEASE_DURATION = Duration.ofSeconds(20);
 
   private static final int MAX_IN_FLIGHT = 256;
+
+  /** A step counts as in flight for at most this long, which exceeds the usual release delays. */
+  private static final long PERMIT_TIMEOUT_MS = 250;
 
   /** A running gateway answers a file's begin with statements of its own, at growing intervals. */
   private static final int MAX_FILE_ATTEMPT_COUNT = 5;
@@ -387,15 +391,21 @@ public final class Reconciler {
   }
 
   /**
-   * Any answer admits the next step, so an unavailable partition delays no other. A book grants
-   * orders until its suspension arrives, so only the grid's back pressure delays that.
+   * Any answer admits the next step, and so does {@link #PERMIT_TIMEOUT_MS}, so an unavailable
+   * partition delays no other. A book grants orders until its suspension arrives, so only the
+   * grid's back pressure delays that.
    */
   private Map<Long, SourceState> applySteps(Collection<Long> books, Kind kind) {
     Semaphore permits = new Semaphore(kind == Kind.SUSPEND ? Integer.MAX_VALUE : MAX_IN_FLIGHT);
     Map<Long, CompletableFuture<UpdateResult<SourceState>>> futuresByBook = new LinkedHashMap<>();
     for (long book : List.copyOf(books)) {
       permits.acquireUninterruptibly();
-      futuresByBook.put(book, submitStep(book, kind).whenComplete((_, _) -> permits.release()));
+      CompletableFuture<UpdateResult<SourceState>> future = submitStep(book, kind);
+      futuresByBook.put(book, future);
+      future
+          .copy()
+          .orTimeout(PERMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .whenComplete((_, _) -> permits.release());
     }
     futuresByBook.values().forEach(CompletableFuture::join);
     Map<Long, SourceState> statesByBook = new LinkedHashMap<>();

@@ -54,8 +54,11 @@ final class TradeVersions {
   private final List<Version> versions = new ArrayList<>();
   private final SortedMap<Long, Long> storedChangesByTime;
 
-  /** The last quantity other than 0 of a trade that release 0.4 has amended; else 0. */
-  private long unversionedQuantity;
+  /**
+   * The last quantity other than 0 of a trade with one amendment; else 0. Release 0.4 stored
+   * several amendments as one, so no version may have it.
+   */
+  private final long unversionedQuantity;
 
   TradeVersions(Row<Trade> trade) {
     for (ByteBuffer bytes = ByteBuffer.wrap(trade.getBytes(VERSIONS)); bytes.hasRemaining(); ) {
@@ -68,10 +71,10 @@ final class TradeVersions {
       long amendmentTimeMs = trade.getLong(AMENDMENT_TIME_MS);
       if (amendmentTimeMs != 0) {
         versions.add(new Version(trade.getLong(TIME_MS), trade.getLong(REPORTED_QUANTITY)));
-        unversionedQuantity = trade.getLong(QUANTITY);
       }
       versions.add(new Version(Math.max(amendmentTimeMs, trade.getLong(TIME_MS)), quantity));
     }
+    unversionedQuantity = versions.size() == 2 ? trade.getLong(QUANTITY) : 0;
     storedChangesByTime = computeChanges();
   }
 

@@ -30,6 +30,11 @@ class ManyBooksTest {
     assertEquals(BOOKS.size(), createReconciler(book -> book % 64 == 0).renewLeases(BOOKS).size());
   }
 
+  @Test
+  void unavailablePartitionWithManyBooksDelaysNoOtherRenewal() {
+    assertEquals(BOOKS.size(), createReconciler(book -> book % 4 == 0).renewLeases(BOOKS).size());
+  }
+
   /** The delayed books answer once the last book's update is submitted. */
   private static Reconciler createReconciler(LongPredicate isDelayed) {
     SourceState state = new SourceState(RiskStatus.APPLIED, true, 1, 0, 0, false, "", 0);

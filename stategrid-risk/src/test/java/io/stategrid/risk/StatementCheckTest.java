@@ -178,7 +178,6 @@ class StatementCheckTest extends BookFixture {
   }
 
   @Test
-  @ExpectedToFail("550: the resent bust saves the versions, which lack the corrected quantity.")
   void statementRepeatsResentBustOfCorrectedTradeThatRelease4HasBooked() {
     applyMark(1, 1);
     reconcileBook();

@@ -39,6 +39,11 @@ final class ReadFuture extends TrackedFuture<ReadStatus> {
   }
 
   @Override
+  ReadStatus getOutOfMemoryResult() {
+    return ReadStatus.UNAVAILABLE;
+  }
+
+  @Override
   void releaseCall() {
     releaseRows();
   }

@@ -33,6 +33,9 @@ abstract class TrackedFuture<T> extends CompletableFuture<T> implements Runnable
   /** Returns the result of the ended call. */
   abstract T createResult();
 
+  /** Returns a result that is true of any call, without an allocation. */
+  abstract T getOutOfMemoryResult();
+
   /** Drops the references to the call, because the application may keep this future. */
   abstract void releaseCall();
 
@@ -79,10 +82,12 @@ abstract class TrackedFuture<T> extends CompletableFuture<T> implements Runnable
     T value;
     try {
       value = createResult();
-    } catch (RuntimeException | Error failure) {
-      if (failure instanceof OutOfMemoryError && System.nanoTime() - deadlineNs < 0) {
+    } catch (OutOfMemoryError failure) {
+      if (System.nanoTime() - deadlineNs < 0) {
         throw failure; // The outcome is kept for another attempt.
       }
+      value = getOutOfMemoryResult();
+    } catch (RuntimeException | Error failure) {
       completeExceptionally(failure);
       return;
     }

@@ -1,5 +1,6 @@
 package io.stategrid.internal.node;
 
+import io.stategrid.Outcome;
 import io.stategrid.UpdateResult;
 import io.stategrid.internal.caller.GuardedThread;
 import io.stategrid.internal.caller.UpdateAgent;
@@ -35,6 +36,9 @@ final class UpdateSubmitter {
           .formatted(BUDGET_BYTES / MIN_CHARGE_BYTES, BUDGET_BYTES >> 20);
   private static final String CALLBACK_ERROR =
       "too many futures or their callbacks stayed unfinished until update_timeout";
+  private static final UpdateResult<?> OUT_OF_MEMORY_RESULT =
+      new UpdateResult<>(
+          Outcome.UNKNOWN, null, 0, "the heap had no room for the result until update_timeout");
 
   private static final class UpdateFuture<R> extends TrackedFuture<UpdateResult<R>> {
     /** Null after the decoding, since the application may keep this future. */
@@ -61,6 +65,12 @@ final class UpdateSubmitter {
     @Override
     UpdateResult<R> createResult() {
       return Objects.requireNonNull(update).createResult();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // It has no value.
+    UpdateResult<R> getOutOfMemoryResult() {
+      return (UpdateResult<R>) OUT_OF_MEMORY_RESULT;
     }
 
     @Override

@@ -5,12 +5,14 @@ import static io.stategrid.testkit.application.Counters.COUNTS;
 import static io.stategrid.testkit.application.Counters.VALUE;
 import static io.stategrid.testkit.application.Counters.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.stategrid.Grid;
 import io.stategrid.GridConfig;
+import io.stategrid.LongField;
 import io.stategrid.Outcome;
+import io.stategrid.Processor;
+import io.stategrid.Schema;
 import io.stategrid.TerminationCause;
 import io.stategrid.UpdateResult;
 import io.stategrid.UpdateSession;
@@ -22,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,36 @@ final class HeapExhaustionTest {
   void everyCallEndsTruthfullyAndTheApplicationCanJoinAgain(@TempDir Path directory)
       throws Exception {
     Counters.runJvm(Application.class, directory, "-Xmx128m");
+  }
+
+  /** The heap never has room for a positive one. */
+  record UnallocatableResult(long value) {
+    UnallocatableResult {
+      if (value > 0) {
+        throw new OutOfMemoryError("planned");
+      }
+    }
+  }
+
+  @Test
+  void futureEndsAsUnknownIfHeapHasNoRoomForItsResultUntilTimeout(@TempDir Path directory) {
+    LongField<UnallocatableResult> field =
+        Schema.of(UnallocatableResult.class).getLongField("value");
+    Processor<Count, UnallocatableResult> processor =
+        Processor.of(
+            "unallocatable",
+            1,
+            Count.class,
+            UnallocatableResult.class,
+            (_, _, result) -> result.setLong(field, 1));
+    GridConfig config =
+        Counters.createConfig(directory)
+            .addProcessor(processor)
+            .setUpdateTimeout(Duration.ofSeconds(5))
+            .build();
+    try (Grid grid = Counters.startMember(config)) {
+      assertEquals(Outcome.UNKNOWN, grid.updateAsync(processor, 1, new Count(0)).join().outcome());
+    }
   }
 
   /** Exits with 0 if all its assertions hold. */
@@ -59,7 +90,6 @@ final class HeapExhaustionTest {
       UpdateSession session = grid.openSession(UPDATE_COUNT);
       Value<Count> amount = ADD.getArgumentSchema().newValue();
       amount.setLong(VALUE, 1);
-      long deadlineNs = System.nanoTime() + config.getUpdateTimeout().toNanos();
       for (int i = 0; i < UPDATE_COUNT; i++) {
         futures.add(grid.updateAsync(ADD, 1, new Count(1)));
         // A pause of this JVM looks like a slow processor, and causes back pressure.
@@ -69,7 +99,7 @@ final class HeapExhaustionTest {
       }
       fillHeap(1_500_000_000);
 
-      futures.forEach(future -> outcomes.add(awaitOutcome(future, deadlineNs)));
+      futures.forEach(future -> outcomes.add(future.join().outcome()));
       waitUntil(() ->
           session.poll(completion -> outcomes.add(completion.getOutcome())) >= 0
               && session.getInFlightCount() == 0);
@@ -88,18 +118,6 @@ final class HeapExhaustionTest {
         assertTrue(
             appliedCount <= sum && sum <= appliedCount + unknownCount,
             "sum=%d, appliedCount=%d, unknownCount=%d".formatted(sum, appliedCount, unknownCount));
-      }
-    }
-
-    /** A future fails if the heap has no room for its result at the end of the update timeout. */
-    private static Outcome awaitOutcome(
-        CompletableFuture<UpdateResult<Count>> future, long deadlineNs) {
-      try {
-        return future.join().outcome();
-      } catch (CompletionException exception) {
-        assertInstanceOf(OutOfMemoryError.class, exception.getCause());
-        assertTrue(System.nanoTime() - deadlineNs >= 0, "a future failed before its timeout");
-        return Outcome.UNKNOWN;
       }
     }
 

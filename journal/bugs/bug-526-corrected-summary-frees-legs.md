@@ -22,4 +22,4 @@ Keeping the deficit of the busted legs across the statement would be exact. But 
 
 **Cost.** After a bust of legs without their summary, legs that precede their summary leave it reserved until the next statement.
 
-**Test.** `SpreadOrderTest.correctedSummaryStaysReservedUntilItsLegsAreCorrected`, `legsThatAreBookedAgainCompleteNoLaterSummary`, `oneLegThatIsBookedAgainCompletesNoLaterSummary`, `legsWithoutSummaryDoNotCompleteLaterTrade`, `listedLegsWithoutSummaryDoNotCompleteLaterTrade` and `legsPrecedeSummaryAfterBustOfWholeTrade`. The testers' scripts pass on real processes. After the fixes of 680 to 682, three seeds of the tester's random spreads granted nothing in 3,338 probes; no tester has tried them otherwise.
+**Test.** `SpreadOrderTest.correctedSummaryStaysReservedUntilItsLegsAreCorrected`, `legsThatAreBookedAgainCompleteNoLaterSummary`, `oneLegThatIsBookedAgainCompletesNoLaterSummary`, `legsWithoutSummaryDoNotCompleteLaterTrade`, `listedLegsWithoutSummaryDoNotCompleteLaterTrade` and `legsPrecedeSummaryAfterBustOfWholeTrade`. The testers' scripts pass on real processes. After the fixes of 680 to 682, three seeds of the tester's random spreads granted nothing in 3,338 probes. The next test found [720 to 722](bug-720-surplus-legs-after-leading-summary.md).

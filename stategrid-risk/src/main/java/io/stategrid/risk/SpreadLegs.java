@@ -31,6 +31,8 @@ final class SpreadLegs {
    * @param bustedLegCount the legs that the venue has lowered without their summary. It may book
    *     them again, so no leg counts for a later summary while this is positive.
    * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
+   * @param leadingSummaryTimeMs the venue's time of the last summary that preceded all its legs
+   *     while no other awaited any; 0 if the venue has not reported this order that way
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Spread(
@@ -43,7 +45,13 @@ final class SpreadLegs {
       long bookingTimeMs,
       long deferralTimeMs,
       int bustedLegCount,
-      boolean hasListedLeg) {}
+      boolean hasListedLeg,
+      long leadingSummaryTimeMs) {
+    Spread withoutTotals() {
+      return new Spread(
+          0, 0, 0, legCount, false, new byte[0], 0, 0, bustedLegCount, false, leadingSummaryTimeMs);
+    }
+  }
 
   private record LegKey(long instrument, boolean isBuy) {}
 
@@ -61,6 +69,9 @@ final class SpreadLegs {
 
   private static final IntField<Spread> BUSTED_LEG_COUNT =
       TABLE.getSchema().getIntField("bustedLegCount");
+
+  private static final LongField<Spread> LEADING_SUMMARY_TIME_MS =
+      TABLE.getSchema().getLongField("leadingSummaryTimeMs");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
   private static final long LEG_TIMEOUT_MS = 5000;
@@ -100,12 +111,17 @@ final class SpreadLegs {
       return;
     }
     Spread spread = row.get();
-    if (order.getLong(OrderState.SUMMARY_QUANTITY) == 0
-        && mayHaveSurplusLegs(context, spread, report)) {
-      spread =
-          new Spread(
-              0, 0, 0, spread.legCount(), false, new byte[0], 0, 0, spread.bustedLegCount(), false);
-      row.set(spread);
+    order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
+    boolean awaitsLegs = order.getLong(OrderState.SUMMARY_QUANTITY) != 0;
+    if (awaitsLegs
+        && report.statementId() != 0
+        && report.timeMs() < spread.leadingSummaryTimeMs()) {
+      return; // It belongs to an earlier trade than the awaited legs.
+    }
+    boolean discardsTotals =
+        !awaitsLegs && mayHaveSurplusLegs(context, spread, report, addedQuantity);
+    if (discardsTotals) {
+      row.set(spread.withoutTotals());
     }
     if (report.statementId() == 0) {
       order.setLong(OrderState.UPDATE_TIME_MS, context.getWallTimeMs());
@@ -116,6 +132,15 @@ final class SpreadLegs {
     int missingCount =
         storeTrade(
             row, row.get(), report, addedQuantity, getOrderQuantity(order, declaredLegs, report));
+    // A statement or the discarded totals may have had legs that preceded this summary.
+    boolean isNewTrade =
+        !discardsTotals && report.cumulativeQuantity() > order.getLong(OrderState.CUMULATIVE);
+    if (isLiveSummary(report)
+        && !awaitsLegs
+        && missingCount >= row.getInt(LEG_COUNT)
+        && (isNewTrade || spread.leadingSummaryTimeMs() != 0)) {
+      row.setLong(LEADING_SUMMARY_TIME_MS, Math.max(1, report.timeMs()));
+    }
     long quantity =
         Math.addExact(order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : addedQuantity);
     order.setInt(MISSING_LEG_COUNT, missingCount);
@@ -124,7 +149,6 @@ final class SpreadLegs {
         OrderState.LEGS_OVERDUE,
         missingCount > 0 && (report.leg() || order.getBoolean(OrderState.LEGS_OVERDUE)));
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
-    order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
   }
 
   /**
@@ -155,14 +179,24 @@ final class SpreadLegs {
    * trade.
    */
   private static boolean mayHaveSurplusLegs(
-      ProcessorContext context, Spread spread, OrderReport report) {
+      ProcessorContext context, Spread spread, OrderReport report, long addedQuantity) {
     if (report.isSummary() && spread.bustedLegCount() > 0) {
+      return true;
+    }
+    // Only totals of the order's whole history prove that legs have preceded a leading summary.
+    if (isLiveSummary(report)
+        && spread.leadingSummaryTimeMs() != 0
+        && report.cumulativeQuantity() - addedQuantity != spread.summaryQuantity()) {
       return true;
     }
     long ageMs = spread.bookingTimeMs() == 0 ? 0 : context.getWallTimeMs() - spread.bookingTimeMs();
     return !spread.incomplete()
         && ((spread.hasListedLeg() && report.statementId() == 0)
             || (report.isSummary() && ageMs > LEG_TIMEOUT_MS));
+  }
+
+  private static boolean isLiveSummary(OrderReport report) {
+    return report.isSummary() && report.statementId() == 0;
   }
 
   private static int getLegCount(ProcessorContext context, String orderId) {
@@ -213,9 +247,11 @@ final class SpreadLegs {
       LegReservations.clearAmendments(context, orderId);
     } else {
       int bustedLegCount = row.getInt(BUSTED_LEG_COUNT);
+      long leadingSummaryTimeMs = row.getLong(LEADING_SUMMARY_TIME_MS);
       releaseSummaries(context, orderId, order);
-      if (bustedLegCount > 0) {
-        row.setInt(BUSTED_LEG_COUNT, bustedLegCount);
+      if (bustedLegCount > 0 || leadingSummaryTimeMs != 0) {
+        row.setInt(BUSTED_LEG_COUNT, Math.max(0, bustedLegCount));
+        row.setLong(LEADING_SUMMARY_TIME_MS, leadingSummaryTimeMs);
       }
     }
   }
@@ -287,7 +323,8 @@ final class SpreadLegs {
             spread.bookingTimeMs(),
             missingCount > 0 ? spread.deferralTimeMs() : 0,
             spread.bustedLegCount(),
-            spread.hasListedLeg() || (trade.leg() && trade.statementId() != 0)));
+            spread.hasListedLeg() || (trade.leg() && trade.statementId() != 0),
+            spread.leadingSummaryTimeMs()));
     return missingCount;
   }
 

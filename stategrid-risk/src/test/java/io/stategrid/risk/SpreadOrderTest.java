@@ -174,6 +174,99 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary() {
+    reserveSpread(40);
+    applySummary("1", 20, 20);
+    OrderReport sale = createLeg(SELL_LEG, "1", 20);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 20);
+    applyReport(sale);
+    applyReport(purchase);
+    applyReport(
+        createAmendment(ReportType.CORRECTION, "c", "1", 10).toBuilder().setSummary(2, 40).build(),
+        10,
+        30);
+    OrderReport saleBust = createBust(sale);
+    OrderReport purchaseBust = createBust(purchase);
+    applyReport(saleBust);
+    applyReport(purchaseBust);
+    reconcileBook(createStatus("a", 10, 30), sale, purchase, saleBust, purchaseBust);
+
+    for (int index = 2; index <= 3; index++) {
+      applyLegs("leg" + index, 10);
+      assertSummaryStaysReserved(Integer.toString(index), 10, 40 - 10L * index);
+    }
+  }
+
+  @Test
+  void legsOfReleasedSummaryCompleteNoLaterSummary() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    book.advanceTime(Duration.ofSeconds(6));
+    reconcileBook(createStatus("a", 10, 30));
+
+    for (int index = 2; index <= 3; index++) {
+      applyLegs("leg" + index, 10);
+      assertSummaryStaysReserved(Integer.toString(index), 10, 40 - 10L * index);
+    }
+  }
+
+  @Test
+  void legsOfLostSummaryCompleteNoLaterSummary() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    applyLegs("1", 10);
+    applyLegs("2", 10);
+
+    applySummary("3", 10, 10);
+
+    assertEquals(2, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
+  void listedLegsOfEarlierTradeCompleteNoPendingSummary() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    book.advanceTime(Duration.ofMillis(1));
+    var start = reconciler.beginStatement(BOOK);
+    Statement statement = createStatement(createStatus("a", 10, 30), sale, purchase);
+    book.advanceTime(Duration.ofMillis(1));
+    applySummary("2", 10, 20);
+
+    reconciler.applyStatement(BOOK, start, statement);
+
+    assertEquals(2, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+    applyLegs("2", 10);
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
+  void legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    applyLegs("1", 10);
+
+    applyLegs("2", 10);
+    applySummary("2", 10, 20);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
+  void legsStillPrecedeSummariesAfterStatement() {
+    reserveSpread(40);
+    applyLegs("1", 10);
+    applySummary("1", 10, 30);
+    reconcileBook(
+        createStatus("a", 10, 30), createLeg(SELL_LEG, "1", 10), createLeg(BUY_LEG, "1", 10));
+
+    applyLegs("2", 10);
+    applySummary("2", 10, 20);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
   void legsPrecedeSummaryAfterBustOfWholeTrade() {
     reserveSpread(40);
     OrderReport sale = createLeg(SELL_LEG, "1", 10);
@@ -469,6 +562,11 @@ class SpreadOrderTest extends BookFixture {
         createTrade("a", executionId, quantity).toBuilder().setSummary(2, 40).build(),
         40 - leavesQuantity,
         leavesQuantity);
+  }
+
+  private void applyLegs(String executionId, long quantity) {
+    applyReport(createLeg(SELL_LEG, executionId, quantity));
+    applyReport(createLeg(BUY_LEG, executionId, quantity));
   }
 
   private OrderReport createLeg(long instrument, String executionId, long quantity) {

@@ -1,0 +1,33 @@
+# Bugs 720 to 722: surplus legs completed every later summary
+
+**Found by** independent, model-run testing of the fixes of [680 to 682](bug-526-corrected-summary-frees-legs.md).
+
+**How it showed.** A spread held a whole position limit, and traded every 2 s. Between each summary and its legs, another order of 10 was granted, in 5 of 5 trades.
+
+| Bug | Source of the surplus |
+| --- | --- |
+| 720 | A trade was lowered: its summary by a correction, its legs by a bust and a new trade. The count of busted legs netted to 0. |
+| 721 | A disconnection lost a trade. The statement listed its legs, which completed a later, live summary. That one's own legs were then the surplus. |
+| 722 | A statement released a summary whose legs were over 5 s late, and they arrived afterwards. |
+
+**Cause.** Legs may precede their summary, so unmatched legs are credited to the next one. Each earlier fix named one source of unmatched legs, and there are more.
+
+**Fix.** Two facts that do not depend on the source:
+- The order's row remembers that a summary has preceded all its legs. Only then can a surplus do harm.
+- A summary's `CumQty` shows whether the totals cover the order's whole history. Any lost, lowered or released summary, and any statement, makes it differ from the sum.
+
+If both hold, no earlier leg counts for a live summary. And a statement's execution that is older than the awaited summary does not count for it.
+
+| Option | Result, by reasoning |
+| --- | --- |
+| Never credit earlier legs | At a venue that reports legs first, each trade stays reserved until a statement. |
+| The first fact alone | The same in plain use, at a venue that uses both orders. |
+| Compare each leg's net quantity with `CumQty`, and never discard totals | Exact, but only where the ratios are known. Other traders' spreads often have none, so the other rules would stay, and each permanent deficit needs a way to be forgiven. |
+| Pair the reports by `TransactTime` | Nothing makes a trade's times equal, and any tolerance hides the surplus of a busy order. |
+
+The three earlier rules stay. They cover an order whose first trade is the disturbed one, so that no summary has led yet.
+
+**Cost.** 8 bytes in the row, which now outlasts a statement. At a venue that uses both orders for one spread, legs that precede their summary after a statement leave it reserved until the next statement.
+
+**Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.
+`legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost` and `legsStillPrecedeSummariesAfterStatement` guard the cost. The three scripts pass on real processes.

@@ -246,6 +246,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | 682 | [One leg that was booked again completed the next trade](bug-526-corrected-summary-frees-legs.md) |
 | 710 | [A future failed with `OutOfMemoryError` instead of an outcome](bug-710-future-fails-on-full-heap.md) |
+| 720 | [Bugs 720 to 722: surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |

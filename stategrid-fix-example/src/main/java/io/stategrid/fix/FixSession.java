@@ -26,6 +26,7 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   final Object requestLock = new Object();
 
   private final SocketBacklog backlog = new SocketBacklog();
+  private final InboundThrottle throttle = new InboundThrottle();
   private final AtomicInteger callbackCount = new AtomicInteger();
   private final AtomicInteger disconnectionCount = new AtomicInteger();
   private volatile @Nullable Session session;
@@ -51,12 +52,23 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
 
   void addToChain(IoFilterChain chain) {
     backlog.addToChain(chain);
+    throttle.addToChain(chain);
     chain.addLast("arrivals", this);
   }
 
   @Override
   public boolean pollBacklog() {
     return backlog.pollBacklog();
+  }
+
+  void bindQueue(IntSupplier queueSize) {
+    throttle.bindQueue(queueSize);
+  }
+
+  void pollThrottle() {
+    if (throttle.awaitsWrite()) {
+      sendHeartbeat();
+    }
   }
 
   void bindSession(SessionID sessionId) {
@@ -66,6 +78,7 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   @Override
   public void messageReceived(NextFilter next, IoSession connection, Object message) {
     arrivalTimeNs = System.nanoTime();
+    backlog.recordMessage();
     if (message instanceof String text) {
       if (MessageUtils.isLogon(text)) {
         logonConnection = connection;
@@ -84,9 +97,12 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
     getSession().generateHeartbeat();
   }
 
-  /** Returns the {@link System#nanoTime} of the venue's newest message, processed or not. */
+  /**
+   * Returns the {@link System#nanoTime} of the venue's newest message, processed or not. While the
+   * socket is not read, that may be the present.
+   */
   long getArrivalTimeNs() {
-    return arrivalTimeNs;
+    return throttle.isSuspended() ? System.nanoTime() : arrivalTimeNs;
   }
 
   /** QuickFIX/J connects again by itself. */

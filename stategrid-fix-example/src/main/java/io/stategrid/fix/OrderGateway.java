@@ -25,6 +25,7 @@ public final class OrderGateway implements AutoCloseable {
   private static final Duration STATEMENT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private static final Duration HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration THROTTLE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration STORE_INTERVAL = Duration.ofMillis(20);
 
   private final SessionID sessionId;
@@ -37,7 +38,7 @@ public final class OrderGateway implements AutoCloseable {
   /** Has a thread for each task, because each may wait for the grid. */
   private final ScheduledExecutorService pollExecutor =
       Executors.newScheduledThreadPool(
-          6, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
+          7, Thread.ofPlatform().name("fix-poll-", 0).daemon().factory());
 
   private boolean isClosed;
 
@@ -77,9 +78,12 @@ public final class OrderGateway implements AutoCloseable {
                     new FileStoreFactory(settings).create(id), pipeline::getFirstUnsavedNumber),
             settings,
             new FileLogFactory(settings),
-            new MessageFactory());
+            new MessageFactory(),
+            Integer.MAX_VALUE); // InboundThrottle bounds the queue.
+    session.bindQueue(initiator::getQueueSize);
     initiator.setIoFilterChainBuilder(chain -> {
       SerialWriteFilter.addToChain(chain);
+      TlsRecordFilter.addToChain(chain);
       session.addToChain(chain);
     });
     risk.retryAction(books::writeSuspensions);
@@ -92,6 +96,7 @@ public final class OrderGateway implements AutoCloseable {
     GapMonitor gapMonitor = new GapMonitor(session, books);
     scheduleTask(statements::pollStatement, STATEMENT_POLL_INTERVAL);
     scheduleTask(session::writeSavedNumber, STORE_INTERVAL);
+    scheduleTask(session::pollThrottle, THROTTLE_POLL_INTERVAL);
     scheduleTask(heartbeats::pollHeartbeat, HEARTBEAT_POLL_INTERVAL);
     scheduleTask(handler::pollLeases, POLL_INTERVAL);
     scheduleTask(lags::pollLag, LagMonitor.POLL_INTERVAL);

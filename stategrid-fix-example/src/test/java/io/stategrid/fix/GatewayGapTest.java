@@ -2,11 +2,13 @@ package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.RiskStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,34 @@ class GatewayGapTest extends VenueModelFixture {
             fields -> SocketVenue.frameMessage(fields, lengthError, checksumError)));
     model.fillOrder(order, 60, "");
     assertTrading(65, 40);
+  }
+
+  @Test
+  void refusesOrdersWhileDecoderHoldsReportsBehindWrongBodyLength() throws Exception {
+    startGateway();
+    ModelOrder order = placeOrder("a", 100);
+    session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields, 2000, 0));
+    model.fillOrder(order, 1, "");
+
+    // The heartbeat timeout is longer, and also ends the connection.
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(60),
+        () -> waitUntil(() -> reserveInOtherProcess() == RiskStatus.UNRECONCILED));
+
+    assertEquals(1, session.connectionCount);
+    session.closeConnection();
+    waitUntil(() -> getQuantity(INSTRUMENT) == 1);
+    assertTrading(1, 99);
+  }
+
+  @Test
+  void lineBreakAfterEachMessageIsNoLag() throws Exception {
+    startGateway();
+    session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields) + "\r\n");
+    Thread.sleep(1000); // Several times the lag's limit
+
+    waitUntil(() -> reserveInOtherProcess() == RiskStatus.APPLIED);
+    assertEquals(1, session.connectionCount);
   }
 
   @Test

@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports in flight, and orders from the allowance. */
@@ -94,24 +96,31 @@ class GatewayPipelineTest extends VenueModelFixture {
     releaseUpdates();
   }
 
-  @Test
-  void keepsSessionAndCancelsWhileReportWaitsForGrid() throws Exception {
+  /** The second backlog exceeds the queue of received messages. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 11_000})
+  void keepsSessionAndCancelsWhileReportWaitsForGrid(int backlogCount) throws Exception {
     startGateway(createHoldingMember(), "HeartBtInt=2");
     ModelOrder order = placeOrder("a", 100);
     waitUntil(() -> renewalsByBook.size() == 2);
     heldProcessor = REPORT_PROCESSOR;
     model.fillOrder(order, 1, "");
+    IntStream.range(0, backlogCount).forEach(_ -> session.sendMessage("0", ""));
     // These heartbeats outlast the timeout of 4.8 s, and the gateway's must continue.
     long firstCount = countMessages("0");
-    for (int index = 0; index < 40 || countMessages("0") < firstCount + 6; index++) {
-      assertTrue(session.isLoggedOn());
-      session.sendMessage("0", "");
-      // The gateway renews no lease meanwhile, whose end is not the subject of this test.
-      renewLeases();
-      Thread.sleep(200);
+    try {
+      for (int index = 0; index < 40 || countMessages("0") < firstCount + 6; index++) {
+        assertTrue(session.isLoggedOn());
+        session.sendMessage("0", "");
+        // The gateway renews no lease meanwhile, whose end is not the subject of this test.
+        renewLeases();
+        Thread.sleep(200);
+      }
+      assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
+      waitUntil(() -> countMessages("F") == 1);
+    } finally {
+      releaseUpdates();
     }
-    assertEquals(RiskStatus.APPLIED, gateway.cancelOrder("a", "b"));
-    releaseUpdates();
     assertUninterrupted(1, 99);
   }
 

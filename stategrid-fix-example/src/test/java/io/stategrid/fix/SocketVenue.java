@@ -96,6 +96,10 @@ final class SocketVenue implements AutoCloseable {
         .replace("Path=fix/", "Path=" + directory + "/fix/");
   }
 
+  int getPort() {
+    return server.getLocalPort();
+  }
+
   boolean isLoggedOn() {
     return isLoggedOn;
   }

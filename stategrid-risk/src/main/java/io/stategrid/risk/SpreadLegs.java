@@ -27,7 +27,8 @@ final class SpreadLegs {
    * @param incomplete whether a leg was missing at this row's last write
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
    * @param bookingTimeMs the wall time at which a recent trade was last booked, or 0
-   * @param deferralTimeMs the wall time at which a statement first found a leg missing, or 0
+   * @param deferralTimeMs the wall time at which a statement or another leg first showed that a leg
+   *     is missing, or 0
    * @param bustedLegCount the legs that the venue has lowered without their summary. It may book
    *     them again, so no leg counts for a later summary while this is positive.
    * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
@@ -148,6 +149,11 @@ final class SpreadLegs {
     order.setBoolean(
         OrderState.LEGS_OVERDUE,
         missingCount > 0 && (report.leg() || order.getBoolean(OrderState.LEGS_OVERDUE)));
+    if (order.getBoolean(OrderState.LEGS_OVERDUE)
+        && report.statementId() == 0
+        && row.getLong(DEFERRAL_TIME_MS) == 0) {
+      row.setLong(DEFERRAL_TIME_MS, context.getWallTimeMs());
+    }
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
   }
 
@@ -215,11 +221,16 @@ final class SpreadLegs {
           order ->
               hasTimedOut[0] |=
                   order.getBoolean(OrderState.LEGS_OVERDUE)
-                      && context.getWallTimeMs() - order.getLong(OrderState.UPDATE_TIME_MS)
-                          > LEG_TIMEOUT_MS
+                      && context.getWallTimeMs() - getWaitStartMs(context, order) > LEG_TIMEOUT_MS
                       && BookSources.findOwner(names, order.getStringKey()).equals(source));
     }
     return hasTimedOut[0];
+  }
+
+  /** The order's further trades do not restart the wait. */
+  private static long getWaitStartMs(ProcessorContext context, Row<OrderState> order) {
+    long deferralTimeMs = context.getRow(TABLE, order.getStringKey()).getLong(DEFERRAL_TIME_MS);
+    return deferralTimeMs != 0 ? deferralTimeMs : order.getLong(OrderState.UPDATE_TIME_MS);
   }
 
   /** Returns whether the venue may still be about to report a further leg of this execution. */

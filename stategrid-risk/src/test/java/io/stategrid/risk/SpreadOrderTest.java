@@ -241,6 +241,19 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void furtherTradesDoNotPostponeStatementForMissingLegs() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    for (int index = 1; index <= 7; index++) {
+      applySummary("later" + index, 1, 30 - index);
+      applyLegs("later" + index, 1);
+      book.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertTrue(reconciler.renewLeases(List.of(BOOK)).get(BOOK).needsStatement());
+  }
+
+  @Test
   void legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost() {
     reserveSpread(40);
     applySummary("1", 10, 30);

@@ -94,8 +94,9 @@ public interface ProcessorContext {
 
   /**
    * Returns an age below which no row of the replicas-only {@code table} has expired in this
-   * partition, under any retention that it has had, or {@link Long#MAX_VALUE}. It can be a
-   * sixteenth or 1 s too low. Rows that had expired before a backup do not count after its restore.
+   * partition, under any retention that it has had, or {@link Long#MAX_VALUE}. It counts a period
+   * without writes as if it had had some, and can be a sixteenth or 1 s too low. Rows that had
+   * expired before a backup do not count after its restore.
    */
   default long getMinExpiredAgeMs(Table<?> table) {
     return Long.MAX_VALUE;

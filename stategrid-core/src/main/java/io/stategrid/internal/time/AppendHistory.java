@@ -48,9 +48,19 @@ final class AppendHistory {
     return index;
   }
 
+  /** Returns a time by which the entry {@code index} was appended, or {@link Long#MAX_VALUE}. */
+  long findTimeMs(long index) {
+    for (int i = 0; i < points.size(); i++) {
+      if (points.get(i).index() >= index) {
+        return points.get(i).timeMs();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns the least age of the updates up to {@code index}, or {@link Long#MAX_VALUE} if none has
-   * a point. The next point says nothing, because an idle partition appends only system entries.
+   * a point. Either {@code index} has had a point, or no mark is known for it.
    */
   long findMinAgeMs(long index, long nowMs) {
     for (int i = points.size() - 1; i >= 0; i--) {

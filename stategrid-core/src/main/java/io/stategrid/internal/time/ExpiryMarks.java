@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the rows of one table of one partition were written, on the partition's lower clock. A mark
  * says that every entry up to its index was appended by its time. Later entries are appended by
- * {@code deadlineMs}, so the last rows before a crash age too.
+ * {@code deadlineMs}, so the last rows before a crash age too. The mark of the expired version is
+ * kept, for its time.
  *
  * <pre>
  * expiredVersion i64, formatVersion u8, deadlineMs i64, then index i64 and timeMs i64 of each mark
@@ -72,6 +74,18 @@ final class ExpiryMarks {
     return expiredVersion;
   }
 
+  /** Returns the least age of the expired rows, or {@link Long#MAX_VALUE} if there are none. */
+  long findMinExpiredAgeMs(AppendHistory history, long nowMs) {
+    if (expiredVersion == 0) {
+      return Long.MAX_VALUE;
+    }
+    // A mark can cover updates that follow the history's last earlier point by any time.
+    Mark mark = findExpiredMark();
+    return mark == null
+        ? history.findMinAgeMs(expiredVersion, nowMs)
+        : Math.max(0, nowMs - Math.min(mark.timeMs(), history.findTimeMs(expiredVersion)));
+  }
+
   long getDeadlineMs() {
     return deadlineMs;
   }
@@ -92,7 +106,11 @@ final class ExpiryMarks {
         expiredVersion = Math.max(expiredVersion, mark.index());
       }
     }
+    Mark expiredMark = findExpiredMark();
     marks.removeIf(mark -> mark.index() <= expiredVersion);
+    if (expiredMark != null) {
+      marks.addFirst(expiredMark);
+    }
     return true;
   }
 
@@ -141,6 +159,15 @@ final class ExpiryMarks {
       value.putLong(HEADER_LENGTH + i * MARK_LENGTH + Long.BYTES, marks.get(i).timeMs());
     }
     return row;
+  }
+
+  private @Nullable Mark findExpiredMark() {
+    for (int i = 0; i < marks.size(); i++) {
+      if (marks.get(i).index() == expiredVersion) {
+        return marks.get(i);
+      }
+    }
+    return null;
   }
 
   private static long addDrift(long durationMs) {

@@ -184,13 +184,12 @@ public final class PartitionTime {
   /** Implements {@link io.stategrid.ProcessorContext#getMinExpiredAgeMs}, on the lower clock. */
   public long getMinExpiredAgeMs(int tableId, long nowNs) {
     int tableIndex = retentions.findTableIndex(tableId);
-    long expiredVersion = tableIndex < 0 ? 0 : getMarks(tableIndex).getExpiredVersion();
-    if (expiredVersion == 0) {
+    if (tableIndex < 0) {
       return Long.MAX_VALUE;
     }
     long nowMs =
         lowerRecord != null ? lowerRecord.timeMs() : NANOSECONDS.toMillis(nowNs) + lowerOffsetMs;
-    return history.findMinAgeMs(expiredVersion, nowMs);
+    return getMarks(tableIndex).findMinExpiredAgeMs(history, nowMs);
   }
 
   /** Returns the upper clock, for a processor whose call began at {@code callStartNs}. */

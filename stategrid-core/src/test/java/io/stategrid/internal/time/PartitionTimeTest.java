@@ -102,6 +102,52 @@ class PartitionTimeTest {
     assertEquals(LAST_INDEX, countExpiredVersions(time));
   }
 
+  /** The updates follow an idle period, and a mark precedes their point of the history. */
+  @Test
+  void minExpiredAgeDoesNotExceedAgeOfExpiredRow() {
+    setRetention(Duration.ofSeconds(3));
+    PartitionTime time = openEpoch();
+    long lastIndex = 0;
+    long updateTimeNs = 0;
+    long updateIndex = 0;
+    for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 10) {
+      monotonicNs += 10_000_000;
+      if (time.isWriteDue(monotonicNs)) {
+        time.writeRows(lastIndex++, this::writeRow);
+      }
+      if (updateIndex > 0 && isExpired(time, updateIndex)) {
+        long ageMs = (monotonicNs - updateTimeNs) / 1_000_000;
+        long minAgeMs = time.getMinExpiredAgeMs(IDS.getId(), monotonicNs);
+        assertTrue(minAgeMs <= ageMs && minAgeMs >= 3000, minAgeMs + " for ageMs=" + ageMs);
+      }
+      if (elapsedMs % 20_000 == 100) {
+        updateIndex = ++lastIndex;
+        updateTimeNs = monotonicNs;
+        time.onUpdateAppended(monotonicNs);
+      }
+    }
+    assertTrue(isExpired(time, updateIndex));
+  }
+
+  @Test
+  void minExpiredAgeIncludesDowntime() {
+    setRetention(RETENTION);
+    runFor(openEpoch(), Duration.ofSeconds(1), LAST_INDEX - 1);
+    Duration downtime = RETENTION.multipliedBy(2);
+    monotonicNs += downtime.toNanos();
+    wallMs += downtime.toMillis();
+
+    PartitionTime time = openEpoch();
+    runFor(time, Duration.ofMinutes(11));
+
+    assertEquals(LAST_INDEX, countExpiredVersions(time));
+    long minAgeMs = openEpoch().getMinExpiredAgeMs(IDS.getId(), monotonicNs);
+    assertTrue(
+        minAgeMs >= downtime.minus(RETENTION.dividedBy(16)).toMillis()
+            && minAgeMs <= downtime.plusMinutes(12).toMillis(),
+        "minAgeMs=" + minAgeMs);
+  }
+
   /** Entry n is appended in second n. A new epoch starts every 10,000 s. */
   @ParameterizedTest
   @ValueSource(longs = {16, 100, 3600, 50_000})

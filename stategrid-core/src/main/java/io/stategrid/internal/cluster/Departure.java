@@ -1,6 +1,9 @@
 package io.stategrid.internal.cluster;
 
 import io.stategrid.internal.consensus.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a member that leaves, or whose cluster stops, has nothing left to wait for. */
@@ -13,6 +16,10 @@ final class Departure {
 
   private final Member self;
   private final long leaveTimeoutNs;
+
+  /** The possible successors that fell silent without leaving, and whose hosts run no other. */
+  private final List<Member> silentSuccessors = new ArrayList<>();
+
   private @Nullable ClusterState lastState;
   private long leaveStartNs = -1;
   private long lastProgressNs;
@@ -67,6 +74,7 @@ final class Departure {
 
   void onCommitted(ClusterRecord record, Proposal proposal, long nowNs) {
     ClusterState state = record.state();
+    updateSilentSuccessors(state);
     lastState = state;
     Member member = state.findMember(self.memberId());
     isAdmitted = member != null && member.hasCallerId();
@@ -124,15 +132,46 @@ final class Departure {
         && state.assignments().stream().anyMatch(row -> row.hasDirectoryOf(member));
   }
 
-  /** A member that is down may only be paused, so it counts until it expires. */
+  /**
+   * A member that is down may only be paused, so it counts until it expires. If that happens during
+   * the leave, it still counts: its restart completes the handover, or else the leave times out.
+   */
   private int countSuccessorHosts(ClusterState state) {
     return (int)
-        state.members().stream()
-            .filter(other -> other.memberId() != self.memberId() && other.hasCallerId())
-            .filter(other -> other.ownPartitions() && other.state() != MemberState.LEAVING)
+        Stream.concat(state.members().stream().filter(this::isSuccessor), silentSuccessors.stream())
             .map(Member::hostName)
             .distinct()
             .count();
+  }
+
+  private boolean isSuccessor(Member other) {
+    return other.memberId() != self.memberId()
+        && other.hasCallerId()
+        && other.ownPartitions()
+        && other.state() != MemberState.LEAVING;
+  }
+
+  private void updateSilentSuccessors(ClusterState state) {
+    for (Member other : state.members()) {
+      if (lastState != null && other.state() == MemberState.DOWN && isSuccessor(other)) {
+        Member previous = lastState.findMember(other.memberId());
+        if (previous != null && previous.state() == MemberState.UP) {
+          silentSuccessors.add(other);
+        }
+      }
+    }
+    silentSuccessors.removeIf(silent ->
+        (leaveStartNs < 0 && hasExpired(state, silent)) || hasRunningOwnerOnHost(state, silent));
+  }
+
+  private static boolean hasExpired(ClusterState state, Member member) {
+    Member current = state.findMember(member.memberId());
+    return current == null || !current.hasCallerId();
+  }
+
+  private static boolean hasRunningOwnerOnHost(ClusterState state, Member member) {
+    return state.members().stream()
+        .anyMatch(other -> other.isRunning() && other.ownPartitions() && other.isOnHostOf(member));
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the agent thread writes.

@@ -2,6 +2,7 @@ package io.stategrid.internal.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a member that leaves waits for, and what it does not. */
 final class DepartureTest {
@@ -53,17 +53,59 @@ final class DepartureTest {
     assertTrue(agent.hasLeaveTimedOut());
   }
 
-  @Test
-  @ExpectedToFail("660: the crashed member's expiry ends the leave as if it were complete")
-  void leaveBesideCrashFailsIfClusterNeedsItsVote() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void leaveBesideCrashFailsIfClusterNeedsItsVote(int leaveDelayMs) {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     List<Node> followers = listFollowers(cluster);
     followers.getFirst().kill();
+    cluster.runFor(leaveDelayMs);
     ClusterAgent agent = followers.getLast().agent;
 
     leaveCluster(cluster, followers.getLast(), 30_000);
 
     assertTrue(agent.hasLeaveTimedOut());
+  }
+
+  @Test
+  void handoverCompletesAfterRestartOfSuccessorThatHasExpired() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    List<Node> followers = listFollowers(cluster);
+    followers.getFirst().kill();
+    followers.getLast().agent.requestLeave();
+    cluster.runFor(7_000);
+    assertNotNull(followers.getLast().agent);
+    followers.getFirst().start();
+
+    assertLeaveCompletes(cluster, followers.getLast());
+    cluster.waitUntilStable();
+  }
+
+  @Test
+  void leaveAwaitsNoHostThatExpiredBeforeIt() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    List<Node> followers = listFollowers(cluster);
+    followers.getFirst().kill();
+    cluster.runFor(7_000);
+    ClusterAgent agent = followers.getLast().agent;
+
+    leaveCluster(cluster, followers.getLast(), 1_200);
+
+    assertFalse(agent.hasLeaveTimedOut());
+  }
+
+  @Test
+  void lastMembersThatLeaveTogetherAfterCrashAwaitNoTimeout() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    cluster.processes.getFirst().kill();
+    cluster.runFor(1_000);
+    List<Node> leavers = cluster.processes.subList(1, 3);
+    List<ClusterAgent> agents = leavers.stream().map(leaver -> leaver.agent).toList();
+
+    agents.forEach(ClusterAgent::requestLeave);
+    cluster.waitUntil(() -> leavers.stream().allMatch(leaver -> leaver.agent == null), 7_000);
+
+    assertFalse(agents.stream().anyMatch(ClusterAgent::hasLeaveTimedOut));
   }
 
   @Test

@@ -161,6 +161,22 @@ final class ControlChannel {
     send(address, message);
   }
 
+  /** Returns whether the link to the member at {@code address} has lost its last long packets. */
+  boolean isLinkFaulty(InetSocketAddress address) {
+    Member receiver = membersByAddress.get(address);
+    return receiver != null
+        && transport.getLinkQuality().faultyHostIds().contains(receiver.hostInstanceId());
+  }
+
+  /** Calls {@link #sendInShortPackets} for a message that exceeds one short packet. */
+  void repeatInShortPackets(
+      InetSocketAddress address, MessageType type, Consumer<WireWriter> body) {
+    body.accept(startMessage(type));
+    if (writer.getLength() > SHORT_FRAGMENT_LENGTH) {
+      sendInShortPackets(address, type, body);
+    }
+  }
+
   /** Sends all fragments at once, because each member's requests would cost more. */
   void broadcast(EncodedMessage message) {
     store.storeFragments(message.fragments());

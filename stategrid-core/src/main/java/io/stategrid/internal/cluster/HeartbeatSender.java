@@ -34,6 +34,9 @@ final class HeartbeatSender {
   private static final long COORDINATOR_TIMEOUT_NS = 1_000_000_000;
   private static final long STATE_TIMEOUT_NS = 250_000_000;
 
+  /** A link that drops long packets does not count as faulty without interruption. */
+  private static final long LINK_FAULT_MEMORY_NS = 10_000_000_000L;
+
   private final SeedList seeds;
   private final int partitionCount;
   private final int requiredBackups;
@@ -89,6 +92,7 @@ final class HeartbeatSender {
   private long indirectContactNs;
   private long coordinatorChangeNs;
   private long firstUnansweredNs = -1;
+  private long linkFaultEndNs = Long.MIN_VALUE;
 
   /** When this member first asked for a state after {@link #committedVersion}, or -1. */
   private long firstStateRequestNs = -1;
@@ -380,8 +384,10 @@ final class HeartbeatSender {
     }
     if (leader != null && !needsAlternatives && !leader.address().equals(self.address())) {
       channel.send(leader.address(), MessageType.HEARTBEAT, heartbeat::write);
+      repeatIfLinkIsFaulty(leader.address(), heartbeat, nowNs);
       if (!isProofOfReachability(leader)) {
         channel.send(getRemoteVoterAddress(), MessageType.HEARTBEAT, heartbeat::write);
+        repeatIfLinkIsFaulty(getRemoteVoterAddress(), heartbeat, nowNs);
       }
       return;
     }
@@ -395,6 +401,20 @@ final class HeartbeatSender {
     }
     addresses.remove(self.address());
     addresses.forEach(address -> channel.send(address, frames));
+    addresses.forEach(address -> repeatIfLinkIsFaulty(address, heartbeat, nowNs));
+  }
+
+  /**
+   * The reports of hundreds of partitions exceed a small MTU, and this member would expire. An
+   * applicant gains nothing, because the state that admits it is long too.
+   */
+  private void repeatIfLinkIsFaulty(InetSocketAddress address, Heartbeat heartbeat, long nowNs) {
+    if (channel.isLinkFaulty(address)) {
+      linkFaultEndNs = nowNs + LINK_FAULT_MEMORY_NS;
+    }
+    if (nowNs < linkFaultEndNs && isAdmitted()) {
+      channel.repeatInShortPackets(address, MessageType.HEARTBEAT, heartbeat::write);
+    }
   }
 
   /** Forgets this member as the coordinator. */

@@ -27,9 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.opentest4j.AssertionFailedError;
 
 /** A host that still answers heartbeats, but whose link or disk cannot do an owner's work. */
 class DegradedHostTest {
@@ -289,20 +287,26 @@ class DegradedHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "600: the heartbeats exceed the MTU, so the host is removed and two voters remain",
-      withExceptions = AssertionFailedError.class)
   void hostWithSmallMtuAndHundredsOfPartitionsKeepsItsVote() {
     try (CounterCluster grid =
         new CounterCluster(1, 3, builder -> builder.setPartitionCount(300))) {
       grid.cluster.runFor(Duration.ofSeconds(1));
       SimulatedHost degraded = grid.cluster.getHosts().getLast();
+      boolean[] isRepaired = {false};
 
-      degradeLinks(grid, LinkFault.SMALL_MTU, packet -> packet.crossesBoundaryOf(degraded));
+      degradeLinks(
+          grid,
+          LinkFault.SMALL_MTU,
+          packet -> !isRepaired[0] && packet.crossesBoundaryOf(degraded));
       grid.cluster.runFor(Duration.ofSeconds(6));
 
-      ClusterStatus status = grid.cluster.getProcesses().getFirst().getClusterStatus();
+      SimulatedProcess survivor = grid.cluster.getProcesses().getFirst();
+      ClusterStatus status = survivor.getClusterStatus();
       assertEquals(3, status.members().stream().filter(MemberInfo::isVoter).count());
+      grid.cluster.getProcesses().get(1).kill();
+      grid.cluster.runFor(Duration.ofSeconds(2));
+      isRepaired[0] = true;
+      grid.assertIncrementReturns(survivor, 1);
     }
   }
 

@@ -19,3 +19,4 @@
 | From a standby's kill to the end of the next one's import, s | 0.74, 0.67, 0.74 | 0.79, 0.72, 0.78 |
 
 - **Test:** `BlockedCollapseTest`. A seccomp filter holds the call, now also on the thread that grows the copy.
+  `firstHugePageIsPopulatedWithoutBlockingInCollapse` is expected to fail. It shows only the blocked call: the filter holds no `mmap_lock`, and a real spinner needs privileges.

@@ -14,4 +14,6 @@
 - **Not built:** A host instance for each private member, to which primaries send directly. The fan-out counts instances: by `TickPolicy`'s rule, 21 such members would move a cluster of 60 hosts and 240 members to two hops, and 24 on 6 hosts would get them too.
   A forwarder's pause would then make the same copies stale, and all others with them. As leaves of the layout, 240 private members would all exchange packets in each tick.
   Such a member would also no longer remove a crashed sibling's files (bug 291).
+- **Rejected by reading:** Preferring the private member as the relay only until its first pause. That pause would still make the host's shared copy stale, as in 610. Whichever process is the relay, its pause stops the other's frames
+  until the election's timeout. Both copies stay fresh only with two paths into the host, which is the option above.
 - **Test:** `OpenOutagesTest.privateCopyStaysFreshWhileSiblingPauses` is expected to fail. `sharedCopyStaysFreshWhileSiblingWithPrivateCopyPauses` fails with the reverted change, and `ownerKeepsPrimariesWhileClientWithPrivateCopyPauses` with the second cause.

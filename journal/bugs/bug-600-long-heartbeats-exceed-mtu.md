@@ -1,4 +1,4 @@
-# 600: a host with a wrong MTU is removed, because its heartbeats are too long
+# 600: a host with a wrong MTU was removed, because its heartbeats were too long
 
 - **State:** Fixed. First shown in simulation; [one earlier run](bug-new-restart-awaits-small-mtu.md) on real processes with 240 partitions had seen the removal.
 - **Found by:** Independent, model-run tracing of O152, a failure of `DegradedHostTest.degradedHostOfThreeRegainsItsVoteAfterPause` on [a rejected branch](../rejected/snapshot-window.md).

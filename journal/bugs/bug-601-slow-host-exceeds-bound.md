@@ -14,5 +14,7 @@
 - **The seeds understate it,** because a run ends at its first late update. With 1,000 writes a second of up to 9 KB to one partition, 8 seeds each took 2.1 to 2.3 s beside cycles of 50 ms,
   and 0.9 to 1.2 s beside a link that drops long packets.
 - **Wrong guess:** That slow cycles suffice. With rows of up to 400 bytes in all partitions of three hosts, cycles of 40 to 90 ms gave only 83 to 184 ms.
-- **Not tried:** A shorter timeout for a source whose entries are not needed. A faster verdict on stalls [would move the primaries of healthy hosts](../decisions/starvation.md#the-stall-verdict).
+- **Tried, and not kept:** A shorter timeout for a source whose entries are not needed. The test of the lossy link took 931 ms with the present 500 ms, 566 ms with 100 ms, and 542 ms with 20 ms, so it still misses the bound.
+  That timeout counts from the start of the recovery, so a short one would also cost healthy former primaries a snapshot after a slow fence.
+- **Not tried:** A faster verdict on stalls [would move the primaries of healthy hosts](../decisions/starvation.md#the-stall-verdict).
 - **Tests:** `SlowHostTest.stallingPrimaryOfLongRowsDelaysOthersByUnderHalfASecond` and `linkThatLosesLongPacketsDelaysOthersByUnderHalfASecond`, expected to fail.

@@ -216,7 +216,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 522, 523 | [A long statement suspended the session's other books](bug-522-long-statement-suspends-other-books.md) |
 | 524 | [A cancellation was confirmed on a connection without a Logon](bug-524-cancellation-without-logon.md) |
 | 560 | [Tests failed when their JVM paused](bug-560-tests-fail-after-pauses.md) |
-| 600 | [A host with a wrong MTU is removed, because its heartbeats are too long](bug-600-long-heartbeats-exceed-mtu.md) |
+| 600 | [A host with a wrong MTU was removed, because its heartbeats were too long](bug-600-long-heartbeats-exceed-mtu.md) |
 | 601 | [A slow host delays the others' updates for over 500 ms](bug-601-slow-host-exceeds-bound.md) |
 | 610 | [The pauses of a member with a private copy stalled its host](bug-290-private-copy-stale.md) |
 | 611 | [A client that joined an owner's cgroup made the owner full](bug-611-joiner-lowers-owner-limit.md) |
@@ -241,12 +241,13 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 741 | [A repeated import after a restore reset a lowered limit](bug-741-reload-resets-limit.md) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
 | 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
-| 660 | [A close beside one crash ends as `CLOSED`, although the cluster needs that directory](bug-660-close-beside-crash.md) |
+| 660 | [A close beside one crash ended as `CLOSED`, although the cluster needed that directory](bug-660-close-beside-crash.md) |
 | 680 | [After a bust of a whole trade, legs before their summary left the book unreconciled](bug-526-corrected-summary-frees-legs.md) |
 | 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | 682 | [One leg that was booked again completed the next trade](bug-526-corrected-summary-frees-legs.md) |
 | 710 | [A future failed with `OutOfMemoryError` instead of an outcome](bug-710-future-fails-on-full-heap.md) |
 | 720 | [Bugs 720 to 722: surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
+| 700 | [`getMinExpiredAgeMs` exceeded the age of an expired row](bug-700-min-expired-age.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |

@@ -24,7 +24,7 @@ It found no lost update and no wrong answer, and two open outages, [600](bug-600
 | O149 | 840 and 848 `duplicated`; a fix without a test. | **Traced as far as possible, and tested.** See below. |
 | O150 | The history checker accepts what is ambiguous. | **Cannot be restored:** a history with an unknown outcome has several valid explanations. `RandomHistoryTest` injects its defects only into histories without failures, so the rate of detection among unknown outcomes is unmeasured. The simulation's oracle knows the true outcomes and times. |
 | O151 | `GatewayNamesTest` has an instrument for each case. | **As strict.** Only the names changed. |
-| O152 | `DegradedHostTest` depended on timing with `SMALL_MTU`. | **Traced, and open** as 600. The checkpoint's pacing was not the cause. The tests of N146 and of the cut link were not examined. |
+| O152 | `DegradedHostTest` depended on timing with `SMALL_MTU`. | **Traced, and fixed** as 600. The checkpoint's pacing was not the cause. The tests of N146 and of the cut link were not examined. |
 | O153 | The seeds no longer detect a missing wait for copies. | **Stricter.** Run: with that wait set to 0, both cases of `sumWaitsForCopyThatLagsByMaxStaleness` fail. |
 | O154 | Cases are skipped without root, namespaces, seccomp, IPv6 or cores. | **Cannot be restored:** tests may not require these. Each assumption probes only the machine, so no defect of the product can cause a skip. |
 

@@ -4,6 +4,7 @@ import static io.stategrid.internal.platform.Mapping.HUGE_PAGE_LENGTH;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A seccomp filter on one thread of the test stands in for the kernel's wait in MADV_COLLAPSE. */
 @Timeout(60)
@@ -98,6 +101,17 @@ final class BlockedCollapseTest {
     assertEquals(2 * HUGE_PAGE_LENGTH, mapping.extendTo(0));
   }
 
+  /** The filter holds no mmap_lock, so this shows the blocked call, but not the writer's delay. */
+  @Test
+  @ExpectedToFail(
+      value = "259: the first MADV_COLLAPSE can wait, and then delays each mmap of the process",
+      withExceptions = AssertionFailedError.class)
+  void firstHugePageIsPopulatedWithoutBlockingInCollapse() throws Exception {
+    try (FilteredThread populator = new FilteredThread(() -> mapping.populateHugePage(0))) {
+      assertFalse(populator.awaitCollapseOrEnd());
+    }
+  }
+
   /** Runs a task in which MADV_COLLAPSE blocks until it is released. */
   private static final class FilteredThread implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -117,10 +131,16 @@ final class BlockedCollapseTest {
     }
 
     void awaitCollapse() {
+      assertTrue(awaitCollapseOrEnd());
+    }
+
+    /** Returns whether the task is blocked in MADV_COLLAPSE. */
+    boolean awaitCollapseOrEnd() {
       assumeTrue(listener >= 0, "the kernel refuses the filter");
       try (Arena arena = Arena.ofConfined()) {
         MemorySegment request = arena.allocateFrom(JAVA_LONG, POLLIN << 32 | listener);
         assertEquals(1, invokeSystemCall(SYS_POLL, request.address(), 1, TIMEOUT.toMillis()));
+        return (request.get(JAVA_LONG, 0) >>> 48 & POLLIN) != 0; // The field revents.
       }
     }
 

@@ -30,7 +30,7 @@ Cash is therefore no longer the default for a row without a quantity. It needs a
 
 A priced `TOTAL` was compared only with the signed sum of its whole book. One of a section, of absolute quantities or of several books loaded, and so did `Total Equities`.
 
-**Fix.** `PricedSubtotalCheck` runs on a file that has passed every other check, and has no total of its quantities or values. It looks only at unregistered names, so a security needs that total at most once.
+**Fix.** `PricedSubtotalCheck` runs on a file that has passed every other check, unless `--total-quantity` or `--total-exposure` confirms it. It looks only at unregistered names, so a security needs that option at most once.
 
 - A name with a word for a total is refused if its quantity or value is the signed or absolute sum of two or more rows directly above or below it, within its book or over whole books. For one row, both must be equal.
 - A name that is only a category, such as `Equities` or `Total Bonds`, is refused at any figures. That covers most rows that are not adjacent.
@@ -45,6 +45,9 @@ The options were compared by reasoning, and only the last was built.
 | Ignore the label, and require both the quantity and the value | Three rows of 1, 2 and 3 at one price are ordinary positions. |
 | A label and a sum, or a category | Chosen. It takes time in proportion to the rows, and reads none unless the file has such a name. |
 
+**Two wrong guesses.** The first version also accepted a total row as that confirmation. One of 137 rewritten samples then loaded a subtotal, because its total row was the sum of the whole column.
+And I had left the earlier comparison with the whole book, which also applies to registered names, as it was. It refused a generated file of 2M rows in which 2,000 books held `SUM`, for one book, and would on many days. It now needs half of those books too.
+
 **Cost.** A new security whose round quantity is such a sum by chance needs `--total-quantity` once. `Total Return` is no label, because swaps with that name are new on many days.
 
 **Still open.** Without a control total, these load:
@@ -55,4 +58,4 @@ The options were compared by reasoning, and only the last was built.
 
 `ImportedSubtotalTest.subtotalWithArbitraryLabelIsNoPosition` is expected to fail. It has the file of the earlier expected failure, with another label than `Equities`.
 
-**Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, 12 rows of its refusals and five of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.
+**Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, 13 rows of its refusals and five of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.

@@ -13,4 +13,8 @@ A file that was written after the first run is either a copy or a newer statemen
 
 A refused run with other options in between discarded the first time (648). The row now keeps it until a run confirms or completes the file.
 
-**Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun`. The tester's script passes on real processes.
+**Bug 742, which it also caused.** A refused run fixed `now` for good. An operator who then overwrote a book with a prepared flat file, after a sale of 60, got -60 and exit code 0.
+Taking the second run's time would drop a fill that arrives while the operator adds `--overwrite`, and the two histories look the same. So unless the first run has confirmed the file or left a book suspended, an execution between the runs is added, and halts its book.
+Such a repetition reads the suspension of each of its books.
+
+**Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun` and `overwriteAsOfNowHaltsForFillSinceRefusedRun`. The tester's script of 548 passes on real processes.

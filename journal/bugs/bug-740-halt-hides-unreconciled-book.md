@@ -8,7 +8,7 @@
 
 **Fix.** `CHECK_RECONCILIATION` returns `UNRECONCILED` first. The export, the import's comparison and `reconcile` use it. Changing the order in `CHECK_BOOK` was rejected, because programs of 0.4 read its status.
 
-The export also skipped the check once a partition had run no update, and took each later book for reconciled (742). Such a book now counts as unreconciled if it has a source, or if the cluster has ever accepted a loss.
+The export also skipped the check once a partition had run no update, and took each later book for reconciled (760). That was found by reading, and is shown only by a test: with full disks, the export could not join. Such a book now counts as unreconciled if it has a source, or if the cluster has ever accepted a loss.
 
 The gateway's `RiskClient.checkBook` has the same order, but each of its orders also needs the status `APPLIED` or a valid allowance.
 

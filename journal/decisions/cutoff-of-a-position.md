@@ -11,7 +11,7 @@ a suspension. Each had been added for one failure, and bugs 218 and 219 fell bet
 | A partial file with `--as-of` | Each listed position's |
 | A whole file without, other than the cluster's own export, in a book that has had no order or execution | The book's; positions keep their own |
 | Any other new quantity, and `CORRECT_QUANTITY` | The position's |
-| A new quantity of 0 | None, unless the book is new and has none: an export lists a position whose first fill was lost as 0 |
+| A new quantity of 0 | None, unless the book is new and has none, and no export repeats a position of ticks: an export lists a position whose first fill was lost as 0 |
 
 ## Options
 

@@ -8,6 +8,7 @@ import io.stategrid.risk.Registry;
 import io.stategrid.risk.VenueClocks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class PositionReader {
   private final @Nullable Long onlyBook;
   private final boolean isExport;
   private final boolean hasTotalExposure;
-  private final boolean hasTotalQuantity;
+  private final boolean hasTotalOption;
   private final KnownNames known;
   private final Map<String, BookEntry> booksByText = new HashMap<>();
   private final List<Column> stateColumns;
@@ -68,7 +69,7 @@ public final class PositionReader {
     totalsCheck = new TotalsCheck(layout, fields);
     isExport = layout.hasExportTotals();
     hasTotalExposure = format.getTotalExposure() != null;
-    hasTotalQuantity = format.getTotalQuantity() != null;
+    hasTotalOption = hasTotalExposure || format.getTotalQuantity() != null;
     this.known = known;
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {
@@ -151,8 +152,7 @@ public final class PositionReader {
     checkComments();
     holdings.checkOptions();
     rowCurrencies.checkRates();
-    boolean hasTotalValue = hasTotalExposure || totalsCheck.hasTotal(Column.MARKET_VALUE);
-    holdings.getSubtotalCheck().checkRows(errors, hasTotalValue);
+    holdings.getSubtotalCheck().checkRows(errors, hasTotalExposure || totalsCheck.hasTotalValue());
     // A file with ids alone sets no base currency, as none is needed to value it.
     names.setCurrencies(
         names.hasNames() ? rowCurrencies.getDeclaredBase() : "", currencies.getCurrencies());
@@ -179,13 +179,14 @@ public final class PositionReader {
           last,
           "the file ends within this row; copy it again, or add a line end if it is complete");
     }
-    books.values().forEach(this::checkBookTotal);
+    if (!hasTotalOption && !totalsCheck.hasTotalRow()) {
+      checkBookTotals();
+      totalsCheck.checkLabelledRows(file, errors);
+    }
     totalsCheck.checkTotals(file, last, errors);
     errors.throwIfInvalid(layout.file());
-    if (!isExport
-        && !hasTotalValue
-        && !hasTotalQuantity
-        && !totalsCheck.hasTotal(Column.QUANTITY)) {
+    // A total row is no evidence here, because a spreadsheet adds the subtotals into it.
+    if (!isExport && !hasTotalOption) {
       new PricedSubtotalCheck(bookList, names).checkRows(known, this::getLineNumber, errors);
       errors.throwIfInvalid(layout.file());
     }
@@ -196,13 +197,24 @@ public final class PositionReader {
     return Objects.requireNonNull(books.get(book.getId())).linesByInstrument.get(instrument);
   }
 
-  /** A total row of the file would show a book's total that is read as a position. */
-  private void checkBookTotal(BookEntry entry) {
-    CsvRecord row = entry.labelledRow;
-    if (row != null && !totalsCheck.hasTotalRow()) {
-      errors.runCheck(
-          row,
-          () -> totalsCheck.checkNotSum(row, ControlTotals.sumBooks(List.of(entry.book), names)));
+  /**
+   * This also applies to registered names. A security that many books hold is a sum in a few of
+   * them by chance, so the majority decides.
+   */
+  private void checkBookTotals() {
+    List<CsvRecord> sumRows = new ArrayList<>();
+    int labelledBookCount = 0;
+    for (BookEntry entry : books.values()) {
+      CsvRecord row = entry.labelledRow;
+      if (row != null) {
+        labelledBookCount++;
+        if (totalsCheck.isSum(row, ControlTotals.sumBooks(List.of(entry.book), names))) {
+          sumRows.add(row);
+        }
+      }
+    }
+    if (2 * sumRows.size() >= labelledBookCount) {
+      sumRows.forEach(row -> totalsCheck.addSumError(row, errors));
     }
   }
 

@@ -48,12 +48,11 @@ final class TotalsCheck {
     return totalRow != null;
   }
 
-  /** Returns whether a total row declares the sum of {@code column}. */
-  boolean hasTotal(Column column) {
+  /** Returns whether a total row declares the sum of the market values. */
+  boolean hasTotalValue() {
     CsvRecord row = totalRow;
     return row != null
-        && layout.titles().stream()
-            .anyMatch(title -> title.column() == column && hasFigure(row, title));
+        && layout.getTitles(Column.MARKET_VALUE).stream().anyMatch(title -> hasFigure(row, title));
   }
 
   /** Keeps {@code record} and returns true if it is the total row. */
@@ -85,11 +84,6 @@ final class TotalsCheck {
             .forEachOrdered(record -> errors.runCheck(record, () -> addToSums(record)));
       }
     }
-    if (row == null && file.rowCount() > 2) {
-      labelledRows.stream()
-          .filter(record -> file.books().size() > 1 || !hasLabelAsName(record))
-          .forEach(record -> errors.runCheck(record, () -> checkNotSum(record, totals)));
-    }
     for (ColumnTitle title : layout.titles()) {
       BigDecimal actual =
           switch (title.column()) {
@@ -116,19 +110,35 @@ final class TotalsCheck {
     return !isExport && isLabel(layout.getField(record, Column.INSTRUMENT));
   }
 
-  /** Throws if the row has half the quantity of {@code totals}, which include it. */
-  void checkNotSum(CsvRecord record, ControlTotals totals) {
+  /** Adds an error for each labelled position that has the sum of the file's other quantities. */
+  void checkLabelledRows(PositionFile file, FileErrors errors) {
+    if (file.rowCount() > 2) {
+      labelledRows.stream()
+          .filter(record -> file.books().size() > 1 || !hasLabelAsName(record))
+          .filter(record -> isSum(record, file.totals()))
+          .forEach(record -> addSumError(record, errors));
+    }
+  }
+
+  /** Returns whether the valid row has half the quantity of {@code totals}, which include it. */
+  boolean isSum(CsvRecord record, ControlTotals totals) {
     if (fields.lacksFigure(record, Column.QUANTITY)) {
-      return;
+      return false;
     }
     BigDecimal quantity = fields.readDecimal(record, Column.QUANTITY);
-    if (quantity.signum() != 0 && quantity.add(quantity).compareTo(totals.quantity()) == 0) {
-      throw fields.createError(
-          record,
-          Column.INSTRUMENT,
-          "has the sum of the other rows' quantities; if it is a total, remove its price. If it is"
-              + " a position, add a total row");
-    }
+    return quantity.signum() != 0 && quantity.add(quantity).compareTo(totals.quantity()) == 0;
+  }
+
+  void addSumError(CsvRecord record, FileErrors errors) {
+    errors.addError(
+        record,
+        fields
+            .createError(
+                record,
+                Column.INSTRUMENT,
+                "has the sum of the other rows' quantities; if it is a total, remove its price. If"
+                    + " it is a position, pass --total-quantity")
+            .getMessage());
   }
 
   private boolean isTotalRow(CsvRecord record) {

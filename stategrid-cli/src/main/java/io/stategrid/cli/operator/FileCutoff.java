@@ -34,6 +34,7 @@ final class FileCutoff {
   private final boolean isStated;
   private final boolean isExplicit;
   private final boolean assumesFillsLogged;
+  private final long runStartTimeMs;
   private Instant startTime;
   private Instant asOf;
   private Instant fileTime = Instant.MAX;
@@ -48,6 +49,7 @@ final class FileCutoff {
     isExplicit = asOfText != null && !asOfText.equalsIgnoreCase("now");
     asOf = TimeParser.parsePastTime("--as-of", Objects.requireNonNullElse(asOfText, "now"));
     startTime = isExplicit ? Instant.now() : asOf;
+    runStartTimeMs = startTime.toEpochMilli();
   }
 
   void setFileTime(Instant lastModifiedTime) {
@@ -108,6 +110,16 @@ final class FileCutoff {
       checkAge("Import a newer file with --overwrite");
     }
     return isSame;
+  }
+
+  /** Returns whether {@code --as-of} is {@code now}, and has the time of an earlier run. */
+  boolean hasTimeOfEarlierRun() {
+    return isStated && !isExplicit && asOf.toEpochMilli() < runStartTimeMs;
+  }
+
+  /** Makes each execution between the earlier run and this one halt its book. */
+  void extendUncertaintyToThisRun() {
+    rewriteTimeMs = runStartTimeMs;
   }
 
   /** A file cannot include an execution after its last modification or its first import. */

@@ -250,6 +250,13 @@ public final class ImportCommand extends ClusterCommand {
               + " loaded");
     }
     boolean hasFirstCutoff = setsQuantities && cutoff.adoptFirstCutoff(claim);
+    if (cutoff.hasTimeOfEarlierRun()
+        && !claim.isResumed()
+        && file.books().stream()
+            .noneMatch(book -> StoredBooks.hasImportSuspension(grid, book.getId()))) {
+      // That run was not interrupted, so "now" may mean either time.
+      cutoff.extendUncertaintyToThisRun();
+    }
     boolean resumesCutoff = hasFirstCutoff && !overwrites && claim.isResumed();
     long cutoffMs = setsQuantities ? cutoff.getTimeMs() : 0;
     boolean overwritesLimits = overwrites || (isOverwriteRequested && claim.hasNewLimits());

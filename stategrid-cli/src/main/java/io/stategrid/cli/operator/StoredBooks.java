@@ -179,6 +179,15 @@ final class StoredBooks {
         });
   }
 
+  static boolean hasImportSuspension(Grid grid, long book) {
+    BookSuspension suspension = grid.get(BookSuspension.TABLE, book, BookSuspension.KEY).value();
+    return suspension != null && hasImportSource(suspension);
+  }
+
+  private static boolean hasImportSource(BookSuspension suspension) {
+    return suspension.listSessions().stream().anyMatch(BookLoad::isImportSource);
+  }
+
   /** Returns whether an import has suspended the book, which may then have half of a file. */
   static boolean isBeingImported(Grid grid, StoredBook book) {
     if (book.limit == null || book.limit.unreconciledOrderCount() == 0) {
@@ -191,6 +200,6 @@ final class StoredBooks {
                 .getValueOrThrow()
                 .unreconciledOrderCount()
             < book.limit.unreconciledOrderCount()
-        : suspension.listSessions().stream().anyMatch(BookLoad::isImportSource);
+        : hasImportSource(suspension);
   }
 }

@@ -71,8 +71,8 @@ class RealFileTest {
           @,CURRENCY,FX_RATE,BASE_CURRENCY,FILE_QUANTITY;1,A,1,10,EUR,1.1,USD,1||1 A 1 10.0000 11.0000
           @;1,A,100,20;1,B,50,10;1,TOTAL,70,50;1,SUM,20,40||1 A 100 20.0000 2000.0000;1 B 50 10.0000 500.0000;1 TOTAL 70 50.0000 3500.0000;1 SUM 20 40.0000 800.0000
           @;1,A,100,20;1,B,0,10;1,Total Market Fund,100,50;1,C,7,1||1 A 100 20.0000 2000.0000;1 B 0 10.0000 0.0000;1 Total Market Fund 100 50.0000 5000.0000;1 C 7 1.0000 7.0000
-          @;1,A,1,2;1,B,2,2;1,SUM,3,9;1,C,7,1;2,SUM,50,9;3,SUM,200,9||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;1 C 7 1.0000 7.0000;2 SUM 50 9.0000 450.0000;3 SUM 200 9.0000 1800.0000
-          @;1,A,1,2;1,B,2,2;1,SUM,3,9;1,C,7,1;Total,,13,||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;1 C 7 1.0000 7.0000
+          @;1,A,1,2;1,B,2,2;1,SUM,3,9;2,SUM,50,9;3,SUM,200,9||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;2 SUM 50 9.0000 450.0000;3 SUM 200 9.0000 1800.0000
+          @;1,A,1,2;1,B,2,2;1,SUM,3,9|--total-quantity=6|1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000
           @;1,A,1,2;1,B,2,2;1,Total Return Swap,3,9;1,C,7,1||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 Total Return Swap 3 9.0000 27.0000;1 C 7 1.0000 7.0000
           @,Type,Notional;1,ES,2,,Future,500000|--derive-prices;--multiplier=ES=50|1 ES 2 5000.0000 500000.0000
           @,Type,MV;1,ES,2,5000,Future,500000;1,CALL,1,2,Option,150|--derive-prices;--multiplier=ES=50;--multiplier=CALL=100|1 ES 2 5000.0000 500000.0000;1 CALL 1 1.5000 150.0000
@@ -117,7 +117,8 @@ class RealFileTest {
           @;1,A,100,20;1,B,-50,10;1,TOTAL,1,2500||has the sum of adjacent rows
           @;1,A,100,20;1,TOTAL,100,20;1,C,20,20||has the sum of adjacent rows
           @;1,A,100,20;2,B,50,10;DESK,TOTAL,150,30;3,C,20,20||has the sum of adjacent rows
-          @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;Total,4,,||has the sum of adjacent rows
+          @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;Total,4,320,||has the sum of adjacent rows
+          @,Side;1,A,100,10,Short;1,B,50,10,Short;1,TOTAL,150,10,Short||has the sum of adjacent rows
           @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;2,TOTAL,7,1||line 6: instrument="TOTAL" has the sum of adjacent rows in another book
           @;1,A,100,20;1,B,7,1;1,C,50,10;1,Total Equities,150,16.67||names a category
           @;1,A,100,20;1,B,7,1;1,C,50,10;1,Fixed Income,150,16.67||names a category

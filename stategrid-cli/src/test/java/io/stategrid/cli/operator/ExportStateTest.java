@@ -307,6 +307,34 @@ final class ExportStateTest {
         .assertMatches(1, "halted is true in the file");
   }
 
+  @Test
+  void overwriteAsOfNowHaltsForFillSinceRefusedRun() throws IOException {
+    Path file = writeFile("1,7,0,10,,");
+    cluster.runCommand("import", file, "--as-of=now").assertMatches(1);
+    bookTrade(cluster, System.currentTimeMillis() - 1);
+
+    cluster
+        .runCommand("import", file, "--overwrite", "--as-of=now")
+        .assertMatches(0, "These books are halted");
+
+    assertEquals(5, readPosition(cluster).quantity());
+    assertEquals(RiskStatus.HALTED, reserveOrder(cluster, 1));
+  }
+
+  @Test
+  void ownExportGivesNoCutoffToPositionWithOnlyTicks() {
+    long tradeTimeMs = System.currentTimeMillis() - 60_000;
+    Grid member = other.members.getMember(0);
+    member.update(RiskModel.CREATE_BOOK, 1, new AmountArguments(5000_0000)).getValueOrThrow();
+    member.update(RiskModel.MARK, 1, new MarkArguments(7, 10_0000, 1)).getValueOrThrow();
+    other.runCommand("export", export).assertMatches(0, "1 positions");
+    other.runCommand("import", export).assertMatches(0);
+
+    bookTrade(other, tradeTimeMs);
+
+    assertEquals(5, readPosition(other).quantity());
+  }
+
   private void registerSourceWithExpiredLease() {
     record Lease(long expiryMs, long lossEpoch, long createTimeMs) {}
     Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");

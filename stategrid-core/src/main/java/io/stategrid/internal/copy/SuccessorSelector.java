@@ -48,10 +48,15 @@ final class SuccessorSelector {
     }
   }
 
-  /** Chooses {@code memberId} without a report, until one arrives or would have expired. */
+  /**
+   * Chooses {@code memberId} without a report, until one arrives or would have expired. A {@code
+   * priority} of 0, which a leaving writer has, chooses nobody.
+   */
   void assumeSuccessor(long memberId, int priority) {
-    addCandidate(memberId, priority);
-    successor = candidates.getLast();
+    if (priority != 0) {
+      addCandidate(memberId, priority);
+      successor = candidates.getLast();
+    }
   }
 
   /**

@@ -300,6 +300,22 @@ class HostCopyTest {
   }
 
   @Test
+  void leavingWriterLeadsAgainIfItsSuccessorPauses() {
+    startClients(2, config -> config.setStandbyCopy(true));
+    SimulatedProcess writer = getWriter();
+    SimulatedProcess standby =
+        listWriters(host).stream().filter(each -> !each.equals(writer)).findFirst().orElseThrow();
+    writer.leave();
+    grid.cluster.runUntil(standby.getNode().getHostCopy()::isHostWriter, TIMEOUT);
+
+    standby.pause(800 * MILLISECOND_NS);
+
+    grid.cluster.runUntil(() -> !writer.isRunning(), TIMEOUT);
+    grid.cluster.runFor(Duration.ofSeconds(2));
+    assertEquals(0, measureOutageMs(standby, 200));
+  }
+
+  @Test
   void versionWaitMakesStandbyTakeOver() {
     startClients(3, config -> config.setStandbyCopy(true));
     SimulatedProcess reader = getReader();

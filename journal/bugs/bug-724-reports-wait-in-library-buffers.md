@@ -1,0 +1,24 @@
+# Bugs 724 to 726: reports waited in a library's buffer, where no lag showed
+
+**Found by** independent, model-run testing, in the first runs of a gateway over TLS.
+
+| Bug | How it showed | Cause |
+| --- | --- | --- |
+| 724 | With TLS 1.3 and a venue with OpenSSL's defaults, the gateway never read the Logon. | MINA 2.1 stops decrypting a read after a handshake message, here a session ticket, and keeps the rest until the next read. |
+| 725 | A report followed a key update. Orders were granted past the limit for 29.5 s. | The same. |
+| 726 | A heartbeat's `BodyLength` was 2,000 too high. Orders were granted past the limit for 72 s. | The decoder kept the following reports as that message's body, and [the check of the socket](bug-521-backlog-in-socket.md) counted them as read. |
+
+**Fix.** `TlsRecordFilter` passes at most one TLS record at a time, so no complete record can stay behind.
+And bytes in the decoder count as a backlog until a read completes a message, so the books refuse orders after 250 ms. Up to 12 bytes do not, because a venue may end each message with a line break.
+
+| Option for TLS | Result |
+| --- | --- |
+| MINA 2.1.13 | Its bytecode has the same loop. |
+| MINA 2.2 | It has another TLS filter, which QuickFIX/J 2.3.1 was not written for. Not tried. |
+| Only TLS 1.2 | It passed the tester's loads, but excludes venues that require 1.3. |
+
+My first test passed without the fix: Java's key update requests an answer, and MINA decrypts again after sending it. It fails with three updates in one read.
+
+**Cost.** After a wrong length, the books refuse orders until enough bytes or the heartbeat timeout end the connection: 74 s in the tester's script. The decoder's buffer is found among the session's attributes, whose key is private.
+
+**Test.** `GatewayTlsTest`, `TlsRecordFilterTest`; in `GatewayGapTest`, `refusesOrdersWhileDecoderHoldsReportsBehindWrongBodyLength` and `lineBreakAfterEachMessageIsNoLag`. The three scripts pass on real processes.

@@ -14,7 +14,7 @@
 
 **Fix.** Two facts that do not depend on the source:
 - The order's row remembers that a summary has preceded all its legs. Only then can a surplus do harm.
-- A summary's `CumQty` shows whether the totals cover the order's whole history. Any lost, lowered or released summary, and any statement, makes it differ from the sum.
+- A summary's `CumQty` shows whether the totals cover the order's whole history. Any lost, lowered or released summary makes it differ from the sum.
 
 If both hold, no earlier leg counts for a live summary. And a statement's execution that is older than the awaited summary does not count for it.
 
@@ -27,7 +27,10 @@ If both hold, no earlier leg counts for a live summary. And a statement's execut
 
 The three earlier rules stay. They cover an order whose first trade is the disturbed one, so that no summary has led yet.
 
-**Cost.** 8 bytes in the row, which now outlasts a statement. At a venue that uses both orders for one spread, legs that precede their summary after a statement leave it reserved until the next statement.
+**Bug 800.** The first form of this fix still discarded balanced totals after 5 idle seconds and at each statement, so they never matched `CumQty` again. At a venue that uses both orders for one spread, a filled order then stayed reserved,
+or its book refused orders, without any fault. The next test found that. Balanced totals now stay.
+
+**Cost.** 8 bytes in the row, which now outlasts a statement. At such a venue, after a lost report or a lowered trade of the order, legs that precede their summary leave it reserved until the next statement.
 
 **Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.
 `legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost` and `legsStillPrecedeSummariesAfterStatement` guard the cost. The three scripts pass on real processes.

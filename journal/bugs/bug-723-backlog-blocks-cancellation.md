@@ -15,6 +15,6 @@
 | Refuse cancellations while the thread is blocked | True, but no order could be canceled. |
 | Suspend and resume on the I/O thread | Chosen. Any completed write resumes, and a heartbeat is sent for that if the queue has room. |
 
-**Cost.** At most one heartbeat for each 5,000 reports of a burst. `GatewayBenchmark` became faster: its fifth-lowest round of eight had 44,300 to 47,900 reports/s against 33,700 to 35,200, in three alternating runs on 32 cores. Those runs include the fixes of 724 to 727.
+**Cost.** At most one heartbeat for each 5,000 reports of a burst. `GatewayBenchmark` became faster: its fifth-lowest round of eight had 44,300 to 47,900 reports/s against 33,700 to 35,200, in three alternating runs on 32 cores. Those runs include the first fixes of 724 to 726.
 
 **Test.** `GatewayPipelineTest.keepsSessionAndCancelsWhileReportWaitsForGrid`, with 11,000 messages. On real processes, the order was canceled within 0.02 s.

@@ -1,13 +1,17 @@
-# Bug 727: a busy spread kept its book unreconciled
+# Bug 727: a busy spread keeps its book unreconciled
 
 **Found by** independent, model-run testing.
 
-**How it showed.** A statement listed a trade's legs without its summary, and the live reports trailed it. The summary then awaited legs that were duplicates. The book refused 30 of 30 orders while that spread traded each second.
+**How it shows.** A statement lists a trade's legs without its summary, and the live reports trail it. The summary then awaits legs that are duplicates. The book refused 30 of 30 orders while that spread traded each second, and resumed 6 s after the last trade.
 
-**Cause.** A missing leg requires a statement after 5 s, but each further trade restarted that time.
+**Cause.** A missing leg requires a statement after 5 s, but each further trade restarts that time.
 
-**Fix.** The 5 s run from when a statement or another leg first showed that a leg is missing.
+**A fix that was undone.** The 5 s ran from the first missing leg. The script then passed, with 5 refusals. But the next test found bug 801, a wrong answer without any fault:
+a spread traded every 0.4 s, with legs 0.6 s after their summary. Its totals were never complete, so the statement released summaries that were under 0.6 s old, and 190 and 124 orders were granted past the limit.
 
-**Cost.** A spread whose legs overlap for over 5 s without a pause causes statements. Its book was already unreconciled during that time.
+| Other option | Why not, by reasoning |
+| --- | --- |
+| Release only the summaries that are over 5 s old | Legs are pooled, so a deficit of one trade gives the same reports as legs that trail by one trade. In the second case, the released summary's legs become a surplus. |
+| Count the live duplicate of a listed leg | Exact in the script. With overlapping trades, that leg can belong to a summary that the statement has already released. |
 
-**Test.** `SpreadOrderTest.furtherTradesDoNotPostponeStatementForMissingLegs`. On real processes, the first 5 orders were refused and the other 25 granted.
+**Tests.** `SpreadOrderTest.furtherTradesDoNotPostponeStatementForMissingLegs` is expected to fail. `overlappingTradesKeepTheirSummariesReserved` guards against 801.

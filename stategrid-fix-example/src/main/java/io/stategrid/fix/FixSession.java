@@ -78,8 +78,8 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   @Override
   public void messageReceived(NextFilter next, IoSession connection, Object message) {
     arrivalTimeNs = System.nanoTime();
-    backlog.recordMessage();
     if (message instanceof String text) {
+      backlog.recordMessage(text);
       if (MessageUtils.isLogon(text)) {
         logonConnection = connection;
       }

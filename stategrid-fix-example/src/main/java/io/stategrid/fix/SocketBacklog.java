@@ -6,7 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.channels.Channel;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.mina.core.buffer.IoBuffer;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.filterchain.IoFilterChain;
 import org.apache.mina.core.session.IoSession;
@@ -21,18 +20,16 @@ final class SocketBacklog extends IoFilterAdapter {
   /** MINA has no public access to a session's channel, or to its unread bytes. */
   private static final VarHandle CHANNEL = findChannelField();
 
-  /** The decoder also keeps what is too short for a BeginString, such as a line break. */
-  private static final int MAX_SEPARATOR_LENGTH = "8=FIX.4.4|9=".length();
-
+  private final UndecodedBytes undecoded = new UndecodedBytes();
   private final AtomicBoolean wasDrained = new AtomicBoolean();
   private volatile @Nullable IoSession connection;
   private volatile boolean isDecoding;
-  private volatile boolean hasPartialMessage;
   private boolean hasDecodedMessage;
 
   /** Adds the filter at the start of {@code chain}, where it sees each read of the socket. */
   void addToChain(IoFilterChain chain) {
     chain.addFirst("backlog", this);
+    undecoded.addToChain(chain);
   }
 
   @Override
@@ -42,48 +39,31 @@ final class SocketBacklog extends IoFilterAdapter {
   }
 
   @Override
-  public void sessionClosed(NextFilter next, IoSession session) {
-    hasPartialMessage = false;
-    next.sessionClosed(session);
-  }
-
-  @Override
   public void messageReceived(NextFilter next, IoSession session, Object bytes) {
     isDecoding = true;
     hasDecodedMessage = false;
     try {
       next.messageReceived(session, bytes);
-      hasPartialMessage = holdsPartialMessage(session);
     } finally {
       isDecoding = false;
     }
     // A read of a busy stream may end within a message.
-    if (!hasUnreadBytes(session) && (hasDecodedMessage || !hasPartialMessage)) {
+    if (!hasUnreadBytes(session) && (hasDecodedMessage || !undecoded.hasUndecodedField())) {
       wasDrained.set(true);
     }
   }
 
-  /** Called on the I/O thread for each message that a read completes. */
-  void recordMessage() {
+  /** Called on the I/O thread for each decoded message. */
+  void recordMessage(String text) {
     hasDecodedMessage = true;
+    undecoded.recordMessage(text);
   }
 
   /** Returns whether there has been a backlog at all times since the previous call. */
   boolean pollBacklog() {
     // In this order, bytes that move from the socket to the decoder are seen in one of them.
-    boolean hasBacklog = hasUnreadBytes(connection) || isDecoding || hasPartialMessage;
+    boolean hasBacklog = hasUnreadBytes(connection) || isDecoding || undecoded.hasUndecodedField();
     return !wasDrained.getAndSet(false) && hasBacklog;
-  }
-
-  /**
-   * The decoder keeps its bytes in an attribute, whose key is private. After a BodyLength that is
-   * too high, they include the following messages.
-   */
-  private static boolean holdsPartialMessage(IoSession session) {
-    return session.getAttributeKeys().stream()
-        .anyMatch(key ->
-            session.getAttribute(key) instanceof IoBuffer bytes
-                && bytes.position() > MAX_SEPARATOR_LENGTH);
   }
 
   private static boolean hasUnreadBytes(@Nullable IoSession session) {

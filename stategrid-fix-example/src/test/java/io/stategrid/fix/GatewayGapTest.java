@@ -59,12 +59,17 @@ class GatewayGapTest extends VenueModelFixture {
     assertTrading(65, 40);
   }
 
-  @Test
-  void refusesOrdersWhileDecoderHoldsReportsBehindWrongBodyLength() throws Exception {
+  /** The decoder keeps the bytes after a length that is too high, and else drops the message. */
+  @ParameterizedTest
+  @ValueSource(ints = {2000, -1})
+  void refusesOrdersAfterLastMessageHasWrongBodyLength(int lengthError) throws Exception {
     startGateway();
     ModelOrder order = placeOrder("a", 100);
-    session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields, 2000, 0));
-    model.fillOrder(order, 1, "");
+    synchronized (session) {
+      session.sendMessage("0", "");
+      model.fillOrder(order, 1, "");
+      session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields, lengthError, 0));
+    }
 
     // The heartbeat timeout is longer, and also ends the connection.
     assertTimeoutPreemptively(
@@ -73,7 +78,6 @@ class GatewayGapTest extends VenueModelFixture {
 
     assertEquals(1, session.connectionCount);
     session.closeConnection();
-    waitUntil(() -> getQuantity(INSTRUMENT) == 1);
     assertTrading(1, 99);
   }
 

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.service.IoHandlerAdapter;
 import org.apache.mina.core.session.IoSession;
 import org.apache.mina.transport.socket.nio.NioSocketConnector;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
+import quickfix.mina.message.FIXProtocolCodecFactory;
 
 /** A session on a real socket, whose handler waits for a permit after each read. */
 @Timeout(120)
@@ -41,7 +43,10 @@ class SocketBacklogTest {
   void connectSession() throws IOException, InterruptedException {
     connector.getSessionConfig().setReadBufferSize(READ_LENGTH);
     connector.getSessionConfig().setMaxReadBufferSize(READ_LENGTH);
-    connector.setFilterChainBuilder(session::addToChain);
+    connector.setFilterChainBuilder(chain -> {
+      chain.addLast(FIXProtocolCodecFactory.FILTER_NAME, new IoFilterAdapter());
+      session.addToChain(chain);
+    });
     connector.setHandler(
         new IoHandlerAdapter() {
           @Override

@@ -27,8 +27,7 @@ final class SpreadLegs {
    * @param incomplete whether a leg was missing at this row's last write
    * @param legs {@link #LEG_LENGTH} bytes for each leg that has been reported
    * @param bookingTimeMs the wall time at which a recent trade was last booked, or 0
-   * @param deferralTimeMs the wall time at which a statement or another leg first showed that a leg
-   *     is missing, or 0
+   * @param deferralTimeMs the wall time at which a statement first found a leg missing, or 0
    * @param bustedLegCount the legs that the venue has lowered without their summary. It may book
    *     them again, so no leg counts for a later summary while this is positive.
    * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
@@ -149,11 +148,6 @@ final class SpreadLegs {
     order.setBoolean(
         OrderState.LEGS_OVERDUE,
         missingCount > 0 && (report.leg() || order.getBoolean(OrderState.LEGS_OVERDUE)));
-    if (order.getBoolean(OrderState.LEGS_OVERDUE)
-        && report.statementId() == 0
-        && row.getLong(DEFERRAL_TIME_MS) == 0) {
-      row.setLong(DEFERRAL_TIME_MS, context.getWallTimeMs());
-    }
     order.setLong(OrderState.SUMMARY_QUANTITY, missingCount > 0 ? quantity : 0);
   }
 
@@ -198,7 +192,22 @@ final class SpreadLegs {
     long ageMs = spread.bookingTimeMs() == 0 ? 0 : context.getWallTimeMs() - spread.bookingTimeMs();
     return !spread.incomplete()
         && ((spread.hasListedLeg() && report.statementId() == 0)
-            || (report.isSummary() && ageMs > LEG_TIMEOUT_MS));
+            || (report.isSummary() && ageMs > LEG_TIMEOUT_MS && !isBalanced(spread)));
+  }
+
+  /** Such totals stay, because only they show that no report of the order has been lost. */
+  private static boolean isBalanced(Spread spread) {
+    return spread.leadingSummaryTimeMs() != 0
+        && !spread.incomplete()
+        && !spread.hasListedLeg()
+        && spread.bustedLegCount() == 0
+        && decodeLegs(spread.legs()).values().stream().noneMatch(leg -> isAhead(leg, spread));
+  }
+
+  private static boolean isAhead(Leg leg, Spread spread) {
+    Leg summaries =
+        new Leg(spread.summaryCount(), spread.summaryQuantity(), spread.orderQuantity());
+    return isBehind(summaries, leg);
   }
 
   private static boolean isLiveSummary(OrderReport report) {
@@ -221,16 +230,11 @@ final class SpreadLegs {
           order ->
               hasTimedOut[0] |=
                   order.getBoolean(OrderState.LEGS_OVERDUE)
-                      && context.getWallTimeMs() - getWaitStartMs(context, order) > LEG_TIMEOUT_MS
+                      && context.getWallTimeMs() - order.getLong(OrderState.UPDATE_TIME_MS)
+                          > LEG_TIMEOUT_MS
                       && BookSources.findOwner(names, order.getStringKey()).equals(source));
     }
     return hasTimedOut[0];
-  }
-
-  /** The order's further trades do not restart the wait. */
-  private static long getWaitStartMs(ProcessorContext context, Row<OrderState> order) {
-    long deferralTimeMs = context.getRow(TABLE, order.getStringKey()).getLong(DEFERRAL_TIME_MS);
-    return deferralTimeMs != 0 ? deferralTimeMs : order.getLong(OrderState.UPDATE_TIME_MS);
   }
 
   /** Returns whether the venue may still be about to report a further leg of this execution. */
@@ -256,7 +260,7 @@ final class SpreadLegs {
           OrderState.UPDATE_TIME_MS,
           Math.max(order.getLong(OrderState.UPDATE_TIME_MS), waitStartMs));
       LegReservations.clearAmendments(context, orderId);
-    } else {
+    } else if (!isBalanced(row.get())) {
       int bustedLegCount = row.getInt(BUSTED_LEG_COUNT);
       long leadingSummaryTimeMs = row.getLong(LEADING_SUMMARY_TIME_MS);
       releaseSummaries(context, orderId, order);

@@ -8,6 +8,8 @@
 
 **Fix.** Such a reload keeps a limit if the book's claim shows that this name has loaded the file's value before, and names those books. The claim is in the book's partition, so a book that has lost it gets the file's limit.
 
+**Bug 821.** The same reload of an export reset a lowered gross limit from `FILE.limits.json`. No claim records those values, so a reload whose file differs there is refused. The message offers another name, or the removal of that file.
+
 **Not changed.** The reload sets the file's mark prices, as every overwrite does. The restore's procedure publishes prices after the imports.
 
-**Test.** `PositionCutoffTest.reloadOfCompletedNameKeepsLimitThatHasChangedSince`.
+**Test.** `PositionCutoffTest.reloadOfCompletedNameKeepsLimitThatHasChangedSince`; `ExportStateTest.reloadOfCompletedNameRefusesToResetGrossLimit`.

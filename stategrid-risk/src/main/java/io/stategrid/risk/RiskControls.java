@@ -104,12 +104,18 @@ public final class RiskControls {
    * Passes each book that has a parent, a limit other than the net one, or a halt with a reason.
    */
   public static void forEachControlledBook(ScanResult scan, LongConsumer action) {
+    forEachControlledBook(scan, true, action);
+  }
+
+  /** Omits the books that have only halts, unless {@code countsHalts} is true. */
+  public static void forEachControlledBook(
+      ScanResult scan, boolean countsHalts, LongConsumer action) {
     scan.forEachRow(
         BookControls.TABLE,
         (book, row) -> {
           BookControls controls = row.get();
           if (controls.needsVerification()
-              || controls.hasHalts()
+              || (countsHalts && controls.hasHalts())
               || controls.positionLimitCount() > 0
               || controls.grossLimit() != NO_LIMIT
               || controls.maxOrderAmount() != NO_LIMIT

@@ -22,6 +22,7 @@ public final class Book {
   private long exportedMarkTimeMs;
   private @Nullable BookState state;
   private boolean hasStateValues = true;
+  private boolean hasHaltFromCluster;
 
   public Book(long id) {
     this.id = id;
@@ -87,6 +88,15 @@ public final class Book {
    */
   public boolean hasStateValues() {
     return hasStateValues;
+  }
+
+  /** Returns whether a comparison has added the halt to the state, which the file lacks. */
+  public boolean hasHaltFromCluster() {
+    return hasHaltFromCluster;
+  }
+
+  public void setHaltFromCluster() {
+    hasHaltFromCluster = true;
   }
 
   void setStateValuesIgnored() {

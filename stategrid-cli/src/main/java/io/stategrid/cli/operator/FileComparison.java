@@ -184,7 +184,7 @@ final class FileComparison {
     return correctedLimitsByBook;
   }
 
-  /** Returns the existing books that lose open orders, and are not halted yet. */
+  /** Returns the existing books that lose open orders or other limits. */
   List<Long> getBooksToHalt() {
     return booksToHalt;
   }
@@ -380,6 +380,7 @@ final class FileComparison {
         controlledBooks.add(book.getId());
       }
       if (book.hasOtherLimits() && !state.halted() && hasOnlyFirmHalts(stored)) {
+        book.setHaltFromCluster();
         state = state.withHalt(); // An earlier import has copied the firm's halt into the book.
         book.setState(state);
       }
@@ -387,7 +388,7 @@ final class FileComparison {
           options.isResumed() && storedLimit != null && storedLimit.halted() && !state.halted();
       // The flag may stand for more than the firm's halts and limits, until those are restored.
       boolean hasStoredLimits =
-          stored.hasOtherLimits
+          (book.hasHaltFromCluster() ? stored.hasParentOrLimits : stored.hasOtherLimits)
               || (options.wasComplete()
                   && storedLimit != null
                   && new RiskControls(grid).hasFirmRestrictions());
@@ -483,7 +484,8 @@ final class FileComparison {
       if (!needsHalt(stored.id) || options.wasComplete()) {
         compareValue(
             location, "halted", state.halted() || needsHalt(stored.id), storedState.halted());
-      } else if (!storedState.halted()) {
+      } else {
+        // An existing halt is no substitute, because its resumption would let the book trade.
         booksToHalt.add(stored.id);
       }
       compareValue(

@@ -280,7 +280,8 @@ public final class ImportCommand extends ClusterCommand {
             ? ControlComparison.NONE
             : ControlComparison.compareFile(
                 grid, controlFile, comparison.getControlledBooks(), file.books());
-    if (!checkControls(controls, overwrites, importName, output)) {
+    if (!checkControls(
+        controls, overwrites, overwrites && claim.hasCompletedBefore(), importName, output)) {
       return EXIT_NEGATIVE;
     }
     PositionFile listedFile = file;
@@ -509,9 +510,17 @@ public final class ImportCommand extends ClusterCommand {
     }
   }
 
-  /** Lists the limits that differ from the export's, and returns whether the import may proceed. */
+  /**
+   * Lists the limits that differ from the export's, and returns whether the import may proceed.
+   *
+   * @param isReload whether the file has completed this name, so that they have changed since
+   */
   private boolean checkControls(
-      ControlComparison controls, boolean overwrites, String importName, PrintWriter output) {
+      ControlComparison controls,
+      boolean overwrites,
+      boolean isReload,
+      String importName,
+      PrintWriter output) {
     if (controls.differences().isEmpty()) {
       return true;
     }
@@ -520,7 +529,7 @@ public final class ImportCommand extends ClusterCommand {
         controls.differences().size(),
         ControlFile.getPath(path),
         FileComparison.formatIds(controls.differences()));
-    if (overwrites && !controls.hasOtherDesk()) {
+    if (overwrites && !isReload && !controls.hasOtherDesk()) {
       return true;
     }
     output.printf(
@@ -529,7 +538,7 @@ public final class ImportCommand extends ClusterCommand {
         importName,
         controls.hasOtherDesk()
             ? "move the books with 'stategrid set-limit'"
-            : "repeat the import with --overwrite");
+            : isReload ? "pass another --name" : "repeat the import with --overwrite");
     return false;
   }
 

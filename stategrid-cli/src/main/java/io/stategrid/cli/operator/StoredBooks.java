@@ -52,6 +52,10 @@ final class StoredBooks {
     @Nullable BookExposure exposure;
     final List<String> orderIds = new ArrayList<>();
     boolean hasOtherLimits;
+
+    /** Unlike {@link #hasOtherLimits}, it is false for a book that has only halts. */
+    boolean hasParentOrLimits;
+
     private long orderDigest;
 
     /** An allowance may cover orders that its holder has not recorded. */
@@ -146,6 +150,10 @@ final class StoredBooks {
                       row.getLongKey(), row.get().recordedOrderCount(), book));
       RiskControls.forEachControlledBook(
           scan, book -> books.computeIfAbsent(book, StoredBook::new).hasOtherLimits = true);
+      RiskControls.forEachControlledBook(
+          scan,
+          false,
+          book -> books.computeIfAbsent(book, StoredBook::new).hasParentOrLimits = true);
       Map<Long, Long> digestsByBook =
           ReservationHistory.readIdDigests(
               grid, books.keySet().stream().filter(needsUpdateIds).toList());

@@ -335,6 +335,46 @@ final class ExportStateTest {
     assertEquals(5, readPosition(other).quantity());
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void standbyThatFirmHaltsKeepsHaltForWhatImportLacks(boolean hasOrder, boolean hasLimitsFile)
+      throws IOException {
+    if (hasOrder) {
+      assertEquals(RiskStatus.APPLIED, reserveOrder(cluster, 1));
+    } else {
+      cluster.runCommand("set-limit", "--book=1", "--gross=9000").assertMatches(0);
+    }
+    cluster.runCommand("export", export).assertMatches(0);
+    if (!hasLimitsFile) {
+      Files.deleteIfExists(ControlFile.getPath(export));
+    }
+    other.runCommand("import", writeFile("1,7,100,10,10000,")).assertMatches(0);
+    other.runCommand("halt", "--firm", "--reason=standby").assertMatches(0);
+
+    other.runCommand("import", export, "--drop-orders-and-executions").assertMatches(0);
+    other.runCommand("resume", "--firm").assertMatches(0);
+
+    assertEquals(hasLimitsFile ? RiskStatus.APPLIED : RiskStatus.HALTED, reserveOrder(other, 1));
+    other
+        .runCommand("limits", "--book=1")
+        .assertContains(hasLimitsFile ? "gross_limit=9000" : "gross_limit=none");
+  }
+
+  @Test
+  void reloadOfCompletedNameRefusesToResetGrossLimit() {
+    cluster.runCommand("set-limit", "--book=1", "--gross=9000").assertMatches(0);
+    Instant cutoff = Instant.now().minusSeconds(1);
+    cluster.runCommand("export", export).assertMatches(0);
+    cluster.runCommand("import", export, "--overwrite", "--as-of=" + cutoff).assertMatches(0);
+    cluster.runCommand("set-limit", "--book=1", "--gross=2000").assertMatches(0);
+
+    cluster
+        .runCommand("import", export, "--overwrite", "--as-of=" + cutoff.minusSeconds(1))
+        .assertMatches(1, "gross_limit", "another --name");
+
+    cluster.runCommand("limits", "--book=1").assertContains("gross_limit=2000");
+  }
+
   private void registerSourceWithExpiredLease() {
     record Lease(long expiryMs, long lossEpoch, long createTimeMs) {}
     Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");

@@ -16,7 +16,7 @@
 - The order's row remembers that a summary has preceded all its legs. Only then can a surplus do harm.
 - A summary's `CumQty` shows whether the totals cover the order's whole history. Any lost, lowered or released summary makes it differ from the sum.
 
-If both hold, no earlier leg counts for a live summary. And a statement's execution that is older than the awaited summary does not count for it.
+If both hold, no earlier leg counts for a live summary. And once a live summary's `CumQty` has shown that earlier ones were lost, a statement's legs up to its time do not count for an awaited summary.
 
 | Option | Result, by reasoning |
 | --- | --- |
@@ -30,7 +30,11 @@ The three earlier rules stay. They cover an order whose first trade is the distu
 **Bug 800.** The first form of this fix still discarded balanced totals after 5 idle seconds and at each statement, so they never matched `CumQty` again. At a venue that uses both orders for one spread, a filled order then stayed reserved,
 or its book refused orders, without any fault. The next test found that. Balanced totals now stay.
 
-**Cost.** 8 bytes in the row, which now outlasts a statement. At such a venue, after a lost report or a lowered trade of the order, legs that precede their summary leave it reserved until the next statement.
+**Bug 803.** It also took any summary without legs for a leading one. A disconnection that lost a trade's legs then marked a venue that reports legs first, and its book refused 14 or 21 of 21 orders. A summary of a suspended source now proves nothing.
+
+**Bug 805.** It skipped only listed legs that were strictly older than the awaited summary. With times in whole seconds, 721 remained. Skipping equal times after every summary would have delayed each statement that brings a summary's own legs, so it takes a gap in `CumQty`.
+
+**Cost.** 9 bytes in the row, which now outlasts a statement. At such a venue, after a lost report or a lowered trade of the order, legs that precede their summary leave it reserved until the next statement.
 
 **Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.
-`legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost` and `legsStillPrecedeSummariesAfterStatement` guard the cost. The three scripts pass on real processes.
+`legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost` and `legsStillPrecedeSummariesAfterStatement` guard the cost, with `legsStillPrecedeSummariesAfterLossOfOneTradesLegs`. The testers' scripts pass on real processes.

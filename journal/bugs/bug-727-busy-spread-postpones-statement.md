@@ -14,4 +14,7 @@ a spread traded every 0.4 s, with legs 0.6 s after their summary. Its totals wer
 | Release only the summaries that are over 5 s old | Legs are pooled, so a deficit of one trade gives the same reports as legs that trail by one trade. In the second case, the released summary's legs become a surplus. |
 | Count the live duplicate of a listed leg | Exact in the script. With overlapping trades, that leg can belong to a summary that the statement has already released. |
 
-**Tests.** `SpreadOrderTest.furtherTradesDoNotPostponeStatementForMissingLegs` is expected to fail. `overlappingTradesKeepTheirSummariesReserved` guards against 801.
+**Bug 804** is of the same kind, and open. A venue reports legs first, and a statement falls between them and their summary. The statement discards them, so the order stays one trade behind: 14 of 21 orders were refused,
+and the filled order kept its last trade reserved. Before [the fix of 720](bug-720-surplus-legs-after-leading-summary.md), 7 of 21 were. Keeping those legs is bug 681: a statement may omit summaries, and then they are a surplus.
+
+**Tests.** `SpreadOrderTest.statementFallsBetweenLegsAndTheirSummary` and `furtherTradesDoNotPostponeStatementForMissingLegs` are expected to fail. `overlappingTradesKeepTheirSummariesReserved` guards against 801.

@@ -250,12 +250,12 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | 682 | [One leg that was booked again completed the next trade](bug-526-corrected-summary-frees-legs.md) |
 | 710 | [A future failed with `OutOfMemoryError` instead of an outcome](bug-710-future-fails-on-full-heap.md) |
-| 720 to 722, 800 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
+| 720 to 722, 800, 803, 805 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
 | 700 | [`getMinExpiredAgeMs` exceeded the age of an expired row](bug-700-min-expired-age.md) |
 | 711 | [A leaving writer failed when its successor paused](bug-711-leaving-writer-fails.md) |
 | 723 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |
 | 724 to 726, 802 | [Reports waited in a library's buffer, where no lag showed](bug-724-reports-wait-in-library-buffers.md) |
-| 727, 801 | [A busy spread keeps its book unreconciled](bug-727-busy-spread-postpones-statement.md) |
+| 727, 801, 804 | [A busy spread keeps its book unreconciled](bug-727-busy-spread-postpones-statement.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |

@@ -2,6 +2,7 @@ package io.stategrid.risk;
 
 import static io.stategrid.risk.OrderState.MISSING_LEG_COUNT;
 
+import io.stategrid.BooleanField;
 import io.stategrid.IntField;
 import io.stategrid.LongField;
 import io.stategrid.ProcessorContext;
@@ -31,8 +32,9 @@ final class SpreadLegs {
    * @param bustedLegCount the legs that the venue has lowered without their summary. It may book
    *     them again, so no leg counts for a later summary while this is positive.
    * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
-   * @param leadingSummaryTimeMs the venue's time of the last summary that preceded all its legs
-   *     while no other awaited any; 0 if the venue has not reported this order that way
+   * @param hasLeadingSummary whether the venue has reported a summary before all its legs
+   * @param gapTimeMs the venue's time of the last live summary that showed earlier ones to be lost,
+   *     or 0
    */
   @SuppressWarnings("ArrayRecordComponent") // Declares a byte[] field of the schema.
   record Spread(
@@ -46,10 +48,22 @@ final class SpreadLegs {
       long deferralTimeMs,
       int bustedLegCount,
       boolean hasListedLeg,
-      long leadingSummaryTimeMs) {
+      boolean hasLeadingSummary,
+      long gapTimeMs) {
     Spread withoutTotals() {
       return new Spread(
-          0, 0, 0, legCount, false, new byte[0], 0, 0, bustedLegCount, false, leadingSummaryTimeMs);
+          0,
+          0,
+          0,
+          legCount,
+          false,
+          new byte[0],
+          0,
+          0,
+          bustedLegCount,
+          false,
+          hasLeadingSummary,
+          gapTimeMs);
     }
   }
 
@@ -70,8 +84,9 @@ final class SpreadLegs {
   private static final IntField<Spread> BUSTED_LEG_COUNT =
       TABLE.getSchema().getIntField("bustedLegCount");
 
-  private static final LongField<Spread> LEADING_SUMMARY_TIME_MS =
-      TABLE.getSchema().getLongField("leadingSummaryTimeMs");
+  private static final BooleanField<Spread> HAS_LEADING_SUMMARY =
+      TABLE.getSchema().getBooleanField("hasLeadingSummary");
+  private static final LongField<Spread> GAP_TIME_MS = TABLE.getSchema().getLongField("gapTimeMs");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
   private static final long LEG_TIMEOUT_MS = 5000;
@@ -113,10 +128,10 @@ final class SpreadLegs {
     Spread spread = row.get();
     order.setBoolean(OrderState.COUNTED, false); // A statement need not list the summaries.
     boolean awaitsLegs = order.getLong(OrderState.SUMMARY_QUANTITY) != 0;
-    if (awaitsLegs
-        && report.statementId() != 0
-        && report.timeMs() < spread.leadingSummaryTimeMs()) {
-      return; // It belongs to an earlier trade than the awaited legs.
+    if (report.statementId() != 0
+        && report.timeMs() <= spread.gapTimeMs()
+        && (awaitsLegs || report.isSummary())) {
+      return; // It belongs to a lost trade, and not to the awaited one.
     }
     boolean discardsTotals =
         !awaitsLegs && mayHaveSurplusLegs(context, spread, report, addedQuantity);
@@ -132,14 +147,18 @@ final class SpreadLegs {
     int missingCount =
         storeTrade(
             row, row.get(), report, addedQuantity, getOrderQuantity(order, declaredLegs, report));
-    // A statement or the discarded totals may have had legs that preceded this summary.
-    boolean isNewTrade =
-        !discardsTotals && report.cumulativeQuantity() > order.getLong(OrderState.CUMULATIVE);
+    long earlierQuantity = report.cumulativeQuantity() - addedQuantity;
+    if (isLiveSummary(report) && earlierQuantity > order.getLong(OrderState.CUMULATIVE)) {
+      row.setLong(GAP_TIME_MS, report.timeMs());
+    }
+    // Legs that preceded this summary may be discarded, lost, or in an earlier statement.
     if (isLiveSummary(report)
         && !awaitsLegs
         && missingCount >= row.getInt(LEG_COUNT)
-        && (isNewTrade || spread.leadingSummaryTimeMs() != 0)) {
-      row.setLong(LEADING_SUMMARY_TIME_MS, Math.max(1, report.timeMs()));
+        && !discardsTotals
+        && !BookSources.getSource(context, report.source()).getBoolean(BookSource.SUSPENDED)
+        && earlierQuantity >= order.getLong(OrderState.CUMULATIVE)) {
+      row.setBoolean(HAS_LEADING_SUMMARY, true);
     }
     long quantity =
         Math.addExact(order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : addedQuantity);
@@ -185,7 +204,7 @@ final class SpreadLegs {
     }
     // Only totals of the order's whole history prove that legs have preceded a leading summary.
     if (isLiveSummary(report)
-        && spread.leadingSummaryTimeMs() != 0
+        && spread.hasLeadingSummary()
         && report.cumulativeQuantity() - addedQuantity != spread.summaryQuantity()) {
       return true;
     }
@@ -197,7 +216,7 @@ final class SpreadLegs {
 
   /** Such totals stay, because only they show that no report of the order has been lost. */
   private static boolean isBalanced(Spread spread) {
-    return spread.leadingSummaryTimeMs() != 0
+    return spread.hasLeadingSummary()
         && !spread.incomplete()
         && !spread.hasListedLeg()
         && spread.bustedLegCount() == 0
@@ -262,11 +281,11 @@ final class SpreadLegs {
       LegReservations.clearAmendments(context, orderId);
     } else if (!isBalanced(row.get())) {
       int bustedLegCount = row.getInt(BUSTED_LEG_COUNT);
-      long leadingSummaryTimeMs = row.getLong(LEADING_SUMMARY_TIME_MS);
+      boolean hasLeadingSummary = row.getBoolean(HAS_LEADING_SUMMARY);
       releaseSummaries(context, orderId, order);
-      if (bustedLegCount > 0 || leadingSummaryTimeMs != 0) {
+      if (bustedLegCount > 0 || hasLeadingSummary) {
         row.setInt(BUSTED_LEG_COUNT, Math.max(0, bustedLegCount));
-        row.setLong(LEADING_SUMMARY_TIME_MS, leadingSummaryTimeMs);
+        row.setBoolean(HAS_LEADING_SUMMARY, hasLeadingSummary);
       }
     }
   }
@@ -339,7 +358,8 @@ final class SpreadLegs {
             missingCount > 0 ? spread.deferralTimeMs() : 0,
             spread.bustedLegCount(),
             spread.hasListedLeg() || (trade.leg() && trade.statementId() != 0),
-            spread.leadingSummaryTimeMs()));
+            spread.hasLeadingSummary(),
+            spread.gapTimeMs()));
     return missingCount;
   }
 

@@ -225,15 +225,52 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
-  void listedLegsOfEarlierTradeCompleteNoPendingSummary() {
+  @ExpectedToFail("804: a statement discards the legs, which may also lack a summary for good.")
+  void statementFallsBetweenLegsAndTheirSummary() {
     reserveSpread(40);
     OrderReport sale = createLeg(SELL_LEG, "1", 10);
     OrderReport purchase = createLeg(BUY_LEG, "1", 10);
     book.advanceTime(Duration.ofMillis(1));
+    reconcileBook(createStatus("a", 0, 40), sale, purchase);
+
+    applySummary("1", 10, 30);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
+  void legsStillPrecedeSummariesAfterLossOfOneTradesLegs() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    book.advanceTime(Duration.ofMillis(1));
+    reconciler.suspendBook(BOOK);
+    applySummary("1", 10, 30);
+    reconcileBook(createStatus("a", 10, 30), sale, purchase);
+
+    applyLegs("2", 10);
+    applySummary("2", 10, 20);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void listedLegsOfEarlierTradeCompleteNoPendingSummary(int intervalMs) {
+    reserveSpread(40);
+    book.advanceTime(Duration.ofMillis(1));
     var start = reconciler.beginStatement(BOOK);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
     Statement statement = createStatement(createStatus("a", 10, 30), sale, purchase);
     book.advanceTime(Duration.ofMillis(1));
-    applySummary("2", 10, 20);
+    applyReport(
+        createTrade("a", "2", 10).toBuilder()
+            .setSummary(2, 40)
+            .setTimeMs(sale.timeMs() + intervalMs)
+            .build(),
+        20,
+        20);
 
     reconciler.applyStatement(BOOK, start, statement);
 

@@ -256,6 +256,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 723 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |
 | 724 to 726, 802 | [Reports waited in a library's buffer, where no lag showed](bug-724-reports-wait-in-library-buffers.md) |
 | 727, 801, 804 | [A busy spread keeps its book unreconciled](bug-727-busy-spread-postpones-statement.md) |
+| 806 | [A statement shows a spread's fill before its legs exist](bug-806-statement-precedes-legs-of-lost-summary.md) |
 | O100 | [A writer's pause during a shortage of CPU time](bug-o100-writer-pause-during-shortage.md) |
 | O86 | [A deletion of the copies' files left a host with two leaders](bug-o86-deleted-copy-files.md) |
 |  | [The test of the row limit passed only with some seeds](bug-new-row-limit-test-depends-on-seed.md) |

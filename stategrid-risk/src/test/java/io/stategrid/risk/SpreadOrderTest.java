@@ -239,6 +239,58 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  @ExpectedToFail("806: legs that are not executed yet look like legs that were booked earlier.")
+  void statementShowsFillOfLostSummaryBeforeItsLegs() {
+    reserveSpread(40);
+    applySummary("1", 10, 30);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    applyReport(sale);
+    applyReport(purchase);
+    WorstCases before = controls.getUsage(RiskScope.ofBook(BOOK)).worstCases();
+    book.advanceTime(Duration.ofMillis(1));
+
+    RiskStatus status = applyStatement(createStatus("a", 20, 20), sale, purchase).status();
+
+    assertTrue(
+        status != APPLIED || before.equals(controls.getUsage(RiskScope.ofBook(BOOK)).worstCases()));
+  }
+
+  @Test
+  void statementsWithoutSummariesResumeTradingSpread() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    book.advanceTime(Duration.ofMillis(1));
+    var start = reconciler.beginStatement(BOOK);
+    Statement statement = createStatement(createStatus("a", 10, 30), sale, purchase);
+    book.advanceTime(Duration.ofMillis(1));
+    applySummary("2", 1, 29);
+    OrderReport secondSale = createLeg(SELL_LEG, "2", 1);
+    OrderReport secondPurchase = createLeg(BUY_LEG, "2", 1);
+    applyReport(secondSale);
+    applyReport(secondPurchase);
+    reconciler.applyStatement(BOOK, start, statement);
+    applySummary("3", 1, 28);
+    OrderReport thirdSale = createLeg(SELL_LEG, "3", 1);
+    OrderReport thirdPurchase = createLeg(BUY_LEG, "3", 1);
+    applyReport(thirdSale);
+    applyReport(thirdPurchase);
+    book.advanceTime(Duration.ofMillis(1));
+
+    reconcileBook(
+        createStatus("a", 12, 28),
+        sale,
+        purchase,
+        secondSale,
+        secondPurchase,
+        thirdSale,
+        thirdPurchase);
+
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
   void legsStillPrecedeSummariesAfterLossOfOneTradesLegs() {
     reserveSpread(40);
     OrderReport sale = createLeg(SELL_LEG, "1", 10);

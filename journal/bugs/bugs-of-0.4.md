@@ -238,9 +238,10 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 643 | [An export's end ignored a venue's clock that was ahead](bug-643-export-end-ignores-venue-clock.md) |
 | 645 | [An edited export doubled a fill of its first seconds](bug-645-edited-export-doubles-fill.md) |
 | 740, 760 | [A halted book was exported as reconciled](bug-740-halt-hides-unreconciled-book.md) |
-| 741, 821 | [A repeated import after a restore reset a lowered limit](bug-741-reload-resets-limit.md) |
+| 741, 821, 823 | [A repeated import after a restore reset a lowered limit](bug-741-reload-resets-limit.md) |
 | 742 | [A refused import fixed `now` for its later runs](bug-548-repeated-overwrite-drops-fill.md) |
 | 743 | [A cluster's own export gave a cutoff to a position with only ticks](bug-743-own-export-sets-cutoff.md) |
+| 822 | [Another cluster took the export of a flat book for its own](bug-822-flat-export-counts-as-own.md) |
 | 820 | [An import did not halt a book that another halt bound](bug-820-halt-hides-lost-orders.md) |
 | 744 | [A priced total of unsigned short quantities was loaded](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |

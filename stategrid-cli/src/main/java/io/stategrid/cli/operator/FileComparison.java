@@ -69,6 +69,7 @@ final class FileComparison {
   private final List<OmittedPosition> omittedPositions = new ArrayList<>();
   private final Map<Long, Long> correctedLimitsByBook = new HashMap<>();
   private final Set<Long> booksKeepingLimits = new TreeSet<>();
+  private final Set<Long> booksWithLowerLimits = new HashSet<>();
   private final List<Long> booksToHalt = new ArrayList<>();
   private final Set<Long> booksAwaitingLimits = new TreeSet<>();
   private final List<Book> unlistedBooks = new ArrayList<>();
@@ -144,10 +145,14 @@ final class FileComparison {
     return true;
   }
 
-  /** Keeps each limit that has changed since this name's import loaded the file's value. */
-  void keepChangedLimits(Map<Long, Long> loadedLimitsByBook) {
+  /**
+   * Keeps each limit that was lowered since this name's import loaded the file's value. A higher
+   * one may precede that import, if a loss has left the book with the claim of an earlier day's
+   * file.
+   */
+  void keepLoweredLimits(Map<Long, Long> loadedLimitsByBook) {
     loadedLimitsByBook.forEach((book, limit) -> {
-      if (correctedLimitsByBook.remove(book, limit)) {
+      if (booksWithLowerLimits.contains(book) && correctedLimitsByBook.remove(book, limit)) {
         booksKeepingLimits.add(book);
       }
     });
@@ -251,11 +256,15 @@ final class FileComparison {
     return booksWithNewQuantities.contains(book);
   }
 
-  /** Returns whether the book is an export's, and the cluster already has all its quantities. */
+  /**
+   * Returns whether the book is an export's, and the cluster already has its quantities and
+   * executions.
+   */
   boolean isOwnExport(Book book) {
     return book.getExportedMarkTimeMs() != 0
         && !options.isResumed()
         && !absentBooks.contains(book.getId())
+        && !booksLosingExecutions.contains(book.getId())
         && !hasNewQuantity(book.getId());
   }
 
@@ -365,6 +374,9 @@ final class FileComparison {
     missingLimitCount += limit == null && storedLimit == null ? 1 : 0;
     if (limit != null && storedLimit != null && limit != storedLimit.limit()) {
       correctedLimitsByBook.put(book.getId(), limit);
+      if (storedLimit.limit() < limit) {
+        booksWithLowerLimits.add(book.getId());
+      }
       compareValue(
           "book=" + registry.formatId(book.getId()),
           "limit",

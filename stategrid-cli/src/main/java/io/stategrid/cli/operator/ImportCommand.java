@@ -317,8 +317,8 @@ public final class ImportCommand extends ClusterCommand {
       Map<Long, Long> loadedLimits = run.claimBooks(grid, file.books(), isPartial);
       comparison = compareFile(grid, file, options);
       if (overwrites && claim.hasCompletedBefore()) {
-        // A new cutoff or an accepted loss reloads the positions, which must not reset a limit.
-        comparison.keepChangedLimits(loadedLimits);
+        // A new cutoff or an accepted loss reloads the positions, which must not raise a limit.
+        comparison.keepLoweredLimits(loadedLimits);
       }
       correctsLimits =
           correctsLimits
@@ -329,7 +329,7 @@ public final class ImportCommand extends ClusterCommand {
     comparison.printResult(output);
     if (!comparison.getBooksKeepingLimits().isEmpty()) {
       output.printf(
-          "These books keep their limits, which have changed since this name's import: %s. To set"
+          "These books keep their limits, which were lowered since this name's import: %s. To set"
               + " the file's, pass another --name.%n",
           FileComparison.formatNames(new Registry(grid), comparison.getBooksKeepingLimits()));
     }

@@ -375,6 +375,26 @@ final class ExportStateTest {
     cluster.runCommand("limits", "--book=1").assertContains("gross_limit=2000");
   }
 
+  @Test
+  void exportOfFlatBookGivesCutoffToBookThatApplicationHasCreated() throws IOException {
+    Path file = writeFile("1,7,-5,10,10000,");
+    cluster.runCommand("import", file, "--overwrite", "--as-of=now").assertMatches(0);
+    long tradeTimeMs = System.currentTimeMillis();
+    bookTrade(cluster, tradeTimeMs);
+    cluster.runCommand("export", export).assertMatches(0, "total exposure 0.0000");
+    Grid member = other.members.getMember(0);
+    member.update(RiskModel.CREATE_BOOK, 1, new AmountArguments(10000_0000)).getValueOrThrow();
+    member.update(RiskModel.MARK, 1, new MarkArguments(7, 10_0000, 1)).getValueOrThrow();
+
+    other
+        .runCommand("import", export, "--drop-orders-and-executions")
+        .assertMatches(0, "1 new books are as of");
+    bookTrade(other, tradeTimeMs);
+
+    // The export's start precedes its command by the read skew, so it may include the trade's time.
+    assertTrue(readPosition(other).quantity() == 0 || reserveOrder(other, 1) == RiskStatus.HALTED);
+  }
+
   private void registerSourceWithExpiredLease() {
     record Lease(long expiryMs, long lossEpoch, long createTimeMs) {}
     Reconciler venue = new Reconciler(grid, OperatedCluster.MODEL, "V");

@@ -165,21 +165,23 @@ final class PositionCutoffTest {
   }
 
   @Test
-  void reloadOfCompletedNameKeepsLimitThatHasChangedSince() throws IOException {
-    Path file = writeFile("1,7,100,10,10000", "2,7,100,10,5000");
+  void reloadOfCompletedNameKeepsOnlyLimitThatWasLoweredSince() throws IOException {
+    Path file = writeFile("1,7,100,10,10000", "2,7,100,10,5000", "3,7,100,10,3000");
     cluster
         .runCommand("import", file, "--name=day", "--overwrite", formatAsOf(20))
         .assertMatches(0);
     cluster.runCommand("set-limit", "--book=1", "--net=2000").assertMatches(0);
+    cluster.runCommand("set-limit", "--book=3", "--net=90000").assertMatches(0);
     bookTrade(7, 5, 30);
-    file = writeFile("1,7,100,10,10000", "2,7,100,10,6000");
+    file = writeFile("1,7,100,10,10000", "2,7,100,10,6000", "3,7,100,10,3000");
 
     cluster
         .runCommand("import", file, "--name=day", "--overwrite", formatAsOf(60))
-        .assertMatches(0, "keep their limits", "Overwritten: 1 limits");
+        .assertMatches(0, "keep their limits", "Overwritten: 2 limits");
 
     assertQuantities("7: quantity=105 ", "limit: 2000.0000");
     cluster.runCommand("get", 2).assertMatches(0, "limit: 6000.0000");
+    cluster.runCommand("get", 3).assertMatches(0, "limit: 3000.0000");
   }
 
   @Test

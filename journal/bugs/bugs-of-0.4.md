@@ -254,7 +254,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 720 to 722, 800, 803, 805 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
 | 700 | [`getMinExpiredAgeMs` exceeded the age of an expired row](bug-700-min-expired-age.md) |
 | 711 | [A leaving writer failed when its successor paused](bug-711-leaving-writer-fails.md) |
-| 723 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |
+| 723, 807 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |
 | 724 to 726, 802 | [Reports waited in a library's buffer, where no lag showed](bug-724-reports-wait-in-library-buffers.md) |
 | 727, 801, 804 | [A busy spread keeps its book unreconciled](bug-727-busy-spread-postpones-statement.md) |
 | 806 | [A statement shows a spread's fill before its legs exist](bug-806-statement-precedes-legs-of-lost-summary.md) |

@@ -66,9 +66,7 @@ final class FixSession extends IoFilterAdapter implements LagMonitor.MessageProg
   }
 
   void pollThrottle() {
-    if (throttle.awaitsWrite()) {
-      sendHeartbeat();
-    }
+    throttle.pollQueue();
   }
 
   void bindSession(SessionID sessionId) {

@@ -1,9 +1,11 @@
 package io.stategrid.fix;
 
 import java.util.function.IntSupplier;
+import org.apache.mina.core.buffer.IoBuffer;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.filterchain.IoFilterChain;
 import org.apache.mina.core.session.IoSession;
+import org.apache.mina.core.write.DefaultWriteRequest;
 import org.apache.mina.core.write.WriteRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class InboundThrottle extends IoFilterAdapter {
   static final int MAX_QUEUE_SIZE = 10_000;
+
+  private static final class EmptyWrite extends DefaultWriteRequest {
+    EmptyWrite() {
+      super(IoBuffer.allocate(0));
+    }
+  }
 
   private volatile IntSupplier queueSize = () -> 0;
   private volatile @Nullable IoSession suspendedConnection;
@@ -44,7 +52,9 @@ final class InboundThrottle extends IoFilterAdapter {
       suspendedConnection = null;
       connection.resumeRead();
     }
-    next.messageSent(connection, request);
+    if (!(request instanceof EmptyWrite)) {
+      next.messageSent(connection, request);
+    }
   }
 
   boolean isSuspended() {
@@ -52,9 +62,18 @@ final class InboundThrottle extends IoFilterAdapter {
     return connection != null && connection.isConnected();
   }
 
-  /** Returns whether the next write would resume the reads. */
-  boolean awaitsWrite() {
-    return isSuspended() && hasRoom();
+  /**
+   * Has the I/O thread resume the reads, if the queue has room. The write bypasses TLS, which holds
+   * back writes during a handshake that needs those reads.
+   */
+  void pollQueue() {
+    IoSession connection = suspendedConnection;
+    if (connection != null && connection.isConnected() && hasRoom()) {
+      NextFilter socket = connection.getFilterChain().getNextFilter(this);
+      if (socket != null) {
+        socket.filterWrite(connection, new EmptyWrite());
+      }
+    }
   }
 
   private boolean hasRoom() {

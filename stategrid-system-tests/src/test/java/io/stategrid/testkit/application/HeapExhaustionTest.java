@@ -63,7 +63,12 @@ final class HeapExhaustionTest {
             .setUpdateTimeout(Duration.ofSeconds(5))
             .build();
     try (Grid grid = Counters.startMember(config)) {
-      assertEquals(Outcome.UNKNOWN, grid.updateAsync(processor, 1, new Count(0)).join().outcome());
+      long startNs = System.nanoTime();
+      UpdateResult<UnallocatableResult> result =
+          grid.updateAsync(processor, 1, new Count(0)).join();
+
+      assertEquals(Outcome.UNKNOWN, result.outcome());
+      assertTrue(System.nanoTime() - startNs >= config.getUpdateTimeout().toNanos());
     }
   }
 

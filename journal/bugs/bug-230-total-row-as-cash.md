@@ -46,7 +46,11 @@ The options were compared by reasoning, and only the last was built.
 | A label and a sum, or a category | Chosen. It takes time in proportion to the rows, and reads none unless the file has such a name. |
 
 **Two wrong guesses.** The first version also accepted a total row as that confirmation. One of 137 rewritten samples then loaded a subtotal, because its total row was the sum of the whole column.
-And I had left the earlier comparison with the whole book, which also applies to registered names, as it was. It refused a generated file of 2M rows in which 2,000 books held `SUM`, for one book, and would on many days. It now needs half of those books too.
+And I had left the earlier comparison with the whole book, which also applies to registered names, as it was. It refused a generated file of 2M rows in which 2,000 books held `SUM`, for one book, and would on many days. It now needs a tenth of those books.
+
+**Bug 824.** Independent, model-run testing then measured the false refusals: 5 of 10 long and short books of 200 round lots with the ticker `SUM`, and 1 of 10 long ones, although they had a correct total row.
+Beside a total row, only the runs from an end of a book now count, as the first section of a report always is one. Without it, such a file needs the option once.
+Requiring half of the books for the whole book's sum had let one pass beside two books with the ticker, which is why it is a tenth.
 
 **Cost.** A new security whose round quantity is such a sum by chance needs `--total-quantity` once. `Total Return` is no label, because swaps with that name are new on many days.
 
@@ -54,8 +58,9 @@ And I had left the earlier comparison with the whole book, which also applies to
 
 - A priced subtotal with an arbitrary or registered label. `Alpha,300,10` below rows of 100 and 200 at 10 is byte for byte a file of three positions, so no fix exists that accepts that file.
 - A label with a word for a total and no common category, such as `Total Alpha`, over rows that are not adjacent. Only the first option finds it.
+- A subtotal whose label is a security's name in most other books, or that follows other rows of its book in a file whose total row includes it.
 - With `--derive-prices`, a subtotal of rows that are not adjacent, with a quantity or a label of cash. It equals a position without a price.
 
 `ImportedSubtotalTest.subtotalWithArbitraryLabelIsNoPosition` is expected to fail. It has the file of the earlier expected failure, with another label than `Equities`.
 
-**Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, 13 rows of its refusals and five of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.
+**Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, `readsTickerThatIsSumOfOneOfManyBooks`, 14 rows of its refusals and six of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.

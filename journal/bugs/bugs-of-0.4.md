@@ -242,6 +242,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 742 | [A refused import fixed `now` for its later runs](bug-548-repeated-overwrite-drops-fill.md) |
 | 743 | [A cluster's own export gave a cutoff to a position with only ticks](bug-743-own-export-sets-cutoff.md) |
 | 822 | [Another cluster took the export of a flat book for its own](bug-822-flat-export-counts-as-own.md) |
+| 824 | [The checks of subtotals and profits refused ordinary files](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
 | 820 | [An import did not halt a book that another halt bound](bug-820-halt-hides-lost-orders.md) |
 | 744 | [A priced total of unsigned short quantities was loaded](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |

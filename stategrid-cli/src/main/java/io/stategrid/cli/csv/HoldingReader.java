@@ -473,8 +473,7 @@ final class HoldingReader {
     if (derivesPrice
         && value.quantity().signum() != 0
         && !NOTIONAL_TITLE.matcher(title.text()).find()
-        && (check.isMarginedProduct(record)
-            || (multiplier.compareTo(BigDecimal.ONE) > 0 && value.mayBeProfit(multiplier)))) {
+        && mayBeProfit(record, value, multiplier)) {
       throw fields.createError(
           record,
           title,
@@ -523,6 +522,15 @@ final class HoldingReader {
       }
     }
     return price;
+  }
+
+  private boolean mayBeProfit(CsvRecord record, MarketValue value, BigDecimal multiplier) {
+    if (check.isMarginedProduct(record)) {
+      return multiplier.compareTo(BigDecimal.ONE) < 0 || !value.isNearPrice(multiplier);
+    }
+    return multiplier.compareTo(BigDecimal.ONE) > 0
+        && !check.isOption(record)
+        && value.mayBeProfit(multiplier);
   }
 
   private IllegalArgumentException createContradiction(

@@ -18,6 +18,7 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
 
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
   private static final BigDecimal MAX_ACCRUAL_RATIO = new BigDecimal("0.2");
+  private static final BigDecimal MAX_PRICE_MOVE_RATIO = new BigDecimal("0.02");
   private static final BigDecimal MAX_PROFIT_RATIO = new BigDecimal("0.2");
 
   /** Of a share, an option and a bond. */
@@ -132,6 +133,12 @@ record MarketValue(BigDecimal value, BigDecimal quantity, BigDecimal price) {
     return value
             .abs()
             .compareTo(quantity.multiply(price).multiply(factor).multiply(MAX_PROFIT_RATIO).abs())
+        < 0;
+  }
+
+  /** Returns whether the value is that of a slightly earlier or later price than the stated one. */
+  boolean isNearPrice(BigDecimal factor) {
+    return computeDifference(price, factor).compareTo(value.abs().multiply(MAX_PRICE_MOVE_RATIO))
         < 0;
   }
 

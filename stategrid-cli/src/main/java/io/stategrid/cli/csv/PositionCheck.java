@@ -27,7 +27,11 @@ final class PositionCheck {
 
   private static final Pattern MARGINED_PRODUCT =
       Pattern.compile(
-          "(?i)(?!.*option).*(?<![a-z])(?:futr?|futures?|fwd|forwards?|swaps?|cfds?)(?![a-z]).*");
+          "(?i)(?!.*option).*(?<![a-z])(?:futr?|futures?|fwd|forwards?|swaps?|trs|cfds?|contracts?"
+              + " for differences?)(?![a-z]).*");
+
+  private static final Pattern OPTION_PRODUCT =
+      Pattern.compile("(?i).*(?<![a-z])(?:opt|options?|calls?|puts?|warrants?)(?![a-z]).*");
 
   private final CsvLayout layout;
   private final FieldReader fields;
@@ -157,6 +161,10 @@ final class PositionCheck {
   /** Returns whether the row's product can have a market value of 0 at any price. */
   boolean isMarginedProduct(CsvRecord record) {
     return hasProductType(record, MARGINED_PRODUCT);
+  }
+
+  boolean isOption(CsvRecord record) {
+    return hasProductType(record, OPTION_PRODUCT);
   }
 
   private boolean hasProductType(CsvRecord record, Pattern pattern) {

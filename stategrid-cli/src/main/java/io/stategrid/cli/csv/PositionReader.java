@@ -185,9 +185,9 @@ public final class PositionReader {
     }
     totalsCheck.checkTotals(file, last, errors);
     errors.throwIfInvalid(layout.file());
-    // A total row is no evidence here, because a spreadsheet adds the subtotals into it.
     if (!isExport && !hasTotalOption) {
-      new PricedSubtotalCheck(bookList, names).checkRows(known, this::getLineNumber, errors);
+      new PricedSubtotalCheck(bookList, names, totalsCheck.hasTotalRow())
+          .checkRows(known, this::getLineNumber, errors);
       errors.throwIfInvalid(layout.file());
     }
     return file;
@@ -199,7 +199,7 @@ public final class PositionReader {
 
   /**
    * This also applies to registered names. A security that many books hold is a sum in a few of
-   * them by chance, so the majority decides.
+   * them by chance, so a tenth of them must have the sum.
    */
   private void checkBookTotals() {
     List<CsvRecord> sumRows = new ArrayList<>();
@@ -213,7 +213,7 @@ public final class PositionReader {
         }
       }
     }
-    if (2 * sumRows.size() >= labelledBookCount) {
+    if (10 * sumRows.size() >= labelledBookCount) {
       sumRows.forEach(row -> totalsCheck.addSumError(row, errors));
     }
   }

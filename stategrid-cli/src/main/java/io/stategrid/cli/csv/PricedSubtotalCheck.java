@@ -33,12 +33,18 @@ final class PricedSubtotalCheck {
 
   private final List<Book> books;
   private final FileNames names;
+  private final boolean hasTotalRow;
   private final LongHashSet labelIds = new LongHashSet();
   private final List<RowKey> labelledRows = new ArrayList<>();
   private final Set<Book> labelledBooks = new HashSet<>();
   private final Set<RowKey> sumRows = new HashSet<>();
 
-  PricedSubtotalCheck(List<Book> books, FileNames names) {
+  /**
+   * @param hasTotalRow restricts the sums to those from the start or the end of a book. A total row
+   *     is no proof, because a spreadsheet adds the subtotals into it.
+   */
+  PricedSubtotalCheck(List<Book> books, FileNames names, boolean hasTotalRow) {
+    this.hasTotalRow = hasTotalRow;
     this.books = books;
     this.names = names;
   }
@@ -129,7 +135,9 @@ final class PricedSubtotalCheck {
                   <= figureCount - 2) {
             sumRows.add(new RowKey(book, book.getInstrument(index)));
           }
-          rowStarts.putIfAbsent(sum, figureCount);
+          if (!hasTotalRow) {
+            rowStarts.putIfAbsent(sum, figureCount);
+          }
         }
         sum += figure;
         figureCount++;

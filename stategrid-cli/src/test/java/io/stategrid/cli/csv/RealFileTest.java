@@ -71,11 +71,13 @@ class RealFileTest {
           @,CURRENCY,FX_RATE,BASE_CURRENCY,FILE_QUANTITY;1,A,1,10,EUR,1.1,USD,1||1 A 1 10.0000 11.0000
           @;1,A,100,20;1,B,50,10;1,TOTAL,70,50;1,SUM,20,40||1 A 100 20.0000 2000.0000;1 B 50 10.0000 500.0000;1 TOTAL 70 50.0000 3500.0000;1 SUM 20 40.0000 800.0000
           @;1,A,100,20;1,B,0,10;1,Total Market Fund,100,50;1,C,7,1||1 A 100 20.0000 2000.0000;1 B 0 10.0000 0.0000;1 Total Market Fund 100 50.0000 5000.0000;1 C 7 1.0000 7.0000
-          @;1,A,1,2;1,B,2,2;1,SUM,3,9;2,SUM,50,9;3,SUM,200,9||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;2 SUM 50 9.0000 450.0000;3 SUM 200 9.0000 1800.0000
+          @;1,A,1,2;1,B,2,2;1,SUM,3,9;1,C,7,1;2,SUM,50,9;3,SUM,200,9||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000;1 C 7 1.0000 7.0000;2 SUM 50 9.0000 450.0000;3 SUM 200 9.0000 1800.0000
           @;1,A,1,2;1,B,2,2;1,SUM,3,9|--total-quantity=6|1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000
           @;1,A,1,2;1,B,2,2;1,Total Return Swap,3,9;1,C,7,1||1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 Total Return Swap 3 9.0000 27.0000;1 C 7 1.0000 7.0000
           @,Type,Notional;1,ES,2,,Future,500000|--derive-prices;--multiplier=ES=50|1 ES 2 5000.0000 500000.0000
           @,Type,MV;1,ES,2,5000,Future,500000;1,CALL,1,2,Option,150|--derive-prices;--multiplier=ES=50;--multiplier=CALL=100|1 ES 2 5000.0000 500000.0000;1 CALL 1 1.5000 150.0000
+          @;1,C,7,1;1,A,1,2;1,B,2,2;1,SUM,3,9;Total,,13,||1 C 7 1.0000 7.0000;1 A 1 2.0000 2.0000;1 B 2 2.0000 4.0000;1 SUM 3 9.0000 27.0000
+          @,Type,MV;1,ES,2,5000,Future,500750;1,CALL,1,2,Option,30|--derive-prices;--multiplier=ES=50;--multiplier=CALL=100|1 ES 2 5007.5000 500750.0000;1 CALL 1 0.3000 30.0000
           @;1,7, - ,3|--dash-is-zero|1 7 0 3.0000 0.0000
           Name,instrument,qty,mark;TotalEnergies,TOTAL,2,3;Total,,2,;Holdings are subject to change.|--book=F|F TOTAL 2 3.0000 6.0000
           In 1,000 ways;@,Risk;1,X,2,3,low;Page,1|--ignore-preamble;--ignore-other-columns;--footer-rows=1|1 X 2 3.0000 6.0000
@@ -118,12 +120,15 @@ class RealFileTest {
           @;1,A,100,20;1,TOTAL,100,20;1,C,20,20||has the sum of adjacent rows
           @;1,A,100,20;2,B,50,10;DESK,TOTAL,150,30;3,C,20,20||has the sum of adjacent rows
           @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;Total,4,320,||has the sum of adjacent rows
+          @;1,A,1,2;1,B,2,2;1,TOTAL,3,9;2,TOTAL,50,9;3,TOTAL,200,9||has the sum of the other rows' quantities
           @,Side;1,A,100,10,Short;1,B,50,10,Short;1,TOTAL,150,10,Short||has the sum of adjacent rows
           @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;2,TOTAL,7,1||line 6: instrument="TOTAL" has the sum of adjacent rows in another book
           @;1,A,100,20;1,B,7,1;1,C,50,10;1,Total Equities,150,16.67||names a category
           @;1,A,100,20;1,B,7,1;1,C,50,10;1,Fixed Income,150,16.67||names a category
           @,MV;1,ES,2,5000,730|--derive-prices;--multiplier=ES=50|may be a contract's unrealized profit
           @,Type,Multiplier,MV;1,ES,2,,Future,50,730|--derive-prices|may be a contract's unrealized profit
+          @,Type,Multiplier,MV;1,VOD,1000,150,TRS,1,730|--derive-prices|may be a contract's unrealized profit
+          @,Type,Multiplier,MV;1,VOD,1000,150,Contract for Difference,1,730|--derive-prices|may be a contract's unrealized profit
           @,Type,Multiplier,MV;1,EURUSD,1000,1.1,FX_FORWARD,1,12|--derive-prices|may be a contract's unrealized profit
           @,Type,MV;1,X,1000,150,Equity,-150000|--derive-prices|has the other sign
           book,instrument,qty,MV;1,X,1000,-150000|--derive-prices|has the other sign
@@ -251,6 +256,15 @@ class RealFileTest {
     PositionWriter.writeFile(export, file);
     assertEquals(
         2, PositionReader.readFile(export, new PositionFormat(), KnownNames.NONE).books().size());
+  }
+
+  @Test
+  void readsTickerThatIsSumOfOneOfManyBooks() throws IOException {
+    StringBuilder text = new StringBuilder("@;1,A,1,2;1,B,2,2;1,SUM,3,9");
+    for (int book = 2; book <= 11; book++) {
+      text.append(";%d,SUM,%d,9".formatted(book, 100 + book));
+    }
+    assertEquals(13, readText(text.toString(), null).getPositionCount());
   }
 
   @Test

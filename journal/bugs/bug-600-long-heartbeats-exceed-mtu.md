@@ -23,6 +23,7 @@
 - **Wrong guess:** That the link's current state suffices. It did in 18 of 18 simulations with 240 to 1,024 partitions. On real processes the host was shown as down 4 times in 12 s, and twice lost its vote for a second.
   With the 10 s it was not shown as down in 30 s. Why the state lapses was not traced; one packet of 1,233 to 1,500 bytes would do it.
 - **Rejected:** A heartbeat without the partitions' reports. The coordinator takes each heartbeat as the complete list, so that needs a flag, and a check of every rule that counts a report's age.
-- **Cost:** Over such a link, long heartbeats take twice their bytes.
+- **Cost:** Over such a link, long heartbeats take twice their bytes. The host now stays a member, as it does with few partitions. In one independent run each, with 3 hosts and 300 partitions, a healthy host's `close`
+  then ended as `FAILED` after 10.7 s instead of `CLOSED`, and an incomplete `stop` took 32 s instead of 6. No test covers the 10 s.
 - **On real processes:** With 300 partitions, two voters remained, and a crash then stopped the cluster. With the fix, three remained, and the cluster was healthy after the crash and the link's repair. One run each.
 - **Test:** `DegradedHostTest.hostWithSmallMtuAndHundredsOfPartitionsKeepsItsVote`. Without the fix it fails in 8 of 8 seeds.

@@ -8,4 +8,4 @@ In simulation, with 5 ms to 4 s between the moves:
   address, and `accept-loss` kept every acknowledged update.
 
 That equals one lost disk in a restart of the cluster, and `docs/operations/recovery.md` now says so. Several former ids would change the
-model-checked quorum rule, in which one directory counts once. `DirectoryCasesTest` has both cases.
+model-checked quorum rule, in which one directory counts once. `DirectoryCasesTest` has both cases, and `directoryThatMovesInTwoRestartsOfTheClusterNeedsNoOperator` is expected to fail.

@@ -270,6 +270,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 |  | [Second reading of the tests that changed with the speed work](second-reading-of-speed-tests.md) |
 |  | [Second reading of the tests that changed after the speed work](second-reading-of-late-0.5-tests.md) |
 |  | [Leads from testing the core](leads-of-core-testing.md) |
+|  | [Leads from the last testing of 0.5](leads-of-final-testing.md) |
 | O107 | [Slow disks made elections take many rounds, and primary roles did not return](bug-o107-slow-disks-delay-elections.md) |
 | O118, O119 | [`status` and `stop` disagreed about a failed member](bug-o119-stop-after-killed-client.md) |
 |  | [Admitted outages of membership and recovery](outages-of-membership.md) |

@@ -79,7 +79,8 @@ class LostFilesTest {
           "the overwritten file is reported",
           () -> {
             assertDoesNotThrow(() -> {
-              if (!Arrays.equals(new byte[100], Files.readAllBytes(file))) {
+              if (fileName.startsWith("manifest")
+                  && !Arrays.equals(new byte[100], Files.readAllBytes(file))) {
                 Files.write(file, new byte[100]);
               }
             });

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored, copied, moved and erased data directories cost time, and never an update (I16). */
 final class DirectoryCasesTest {
@@ -270,16 +271,34 @@ final class DirectoryCasesTest {
   @ValueSource(ints = {100, 300, 500, 800, 1500})
   void directoryThatMovesInTwoRestartsOfTheClusterLosesNothing(int intervalMs) {
     try (CounterCluster grid = createWithCount(3, 10)) {
-      SimulatedProcess moved = grid.getPrimary();
-      for (int move = 0; move < 2; move++) {
-        grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
-        moved.moveToNewAddress();
-        grid.cluster.getProcesses().forEach(SimulatedProcess::start);
-        grid.cluster.runFor(Duration.ofMillis(intervalMs));
-      }
+      moveInTwoRestarts(grid, intervalMs);
 
       grid.acceptLoss(grid.cluster.getProcesses());
       grid.assertEveryCopyHolds(10);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O66: a directory answers for one former id only.",
+      withExceptions = AssertionError.class)
+  void directoryThatMovesInTwoRestartsOfTheClusterNeedsNoOperator() {
+    for (int intervalMs = 100; intervalMs <= 1500; intervalMs += 100) {
+      try (CounterCluster grid = createWithCount(3, 10)) {
+        moveInTwoRestarts(grid, intervalMs);
+
+        grid.cluster.awaitHealth();
+      }
+    }
+  }
+
+  private static void moveInTwoRestarts(CounterCluster grid, int intervalMs) {
+    SimulatedProcess moved = grid.getPrimary();
+    for (int move = 0; move < 2; move++) {
+      grid.cluster.getProcesses().forEach(SimulatedProcess::kill);
+      moved.moveToNewAddress();
+      grid.cluster.getProcesses().forEach(SimulatedProcess::start);
+      grid.cluster.runFor(Duration.ofMillis(intervalMs));
     }
   }
 

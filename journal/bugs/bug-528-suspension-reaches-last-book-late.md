@@ -12,6 +12,6 @@ That left 256 or more unavailable books holding the whole window, so a step now 
 **Cost.** None was measured. Each step schedules one timer, and a grid that answers nothing gets 1,000 steps a second instead of 26.
 
 **On real processes.** In two runs, only the order that was sent at the disconnection was granted, as with 10 books; [O25](bug-o25-orders-beside-dead-gateway.md) covers it.
-With 1,000 of a gateway's 3,000 books unavailable, all others had lost their leases within 50 s. With the timeout, none had.
+With 1,000 of a gateway's 3,000 books unavailable, all others had lost their leases within 50 s. With the timeout, none had. By calculation, about 10,000 unavailable books still make one round outlast a lease.
 
 **Test.** `ManyBooksTest`.

@@ -8,6 +8,7 @@ Written before the runs. One machine cannot hold 240 processes at the firm's loa
 2. What stops a key for 14 s at a leave, and which thread limits the hottest partition?
 3. Does `full-steady.yaml` still lose nothing in a power loss on every host, with the new execution ids?
 4. With spare cores, does any single fault stop a key for over 500 ms, and why did one process's kill stop one other host for 3.2 s? That needs 60 hosts of 8 cores.
+5. Written before the last runs: does the first question have an answer when the final code and `5e5380fb` alternate on one set of 60 VMs, without a profiler?
 
 ## `full-maintenance.yaml`
 

@@ -64,3 +64,7 @@ Requiring half of the books for the whole book's sum had let one pass beside two
 `ImportedSubtotalTest.subtotalWithArbitraryLabelIsNoPosition` is expected to fail. It has the file of the earlier expected failure, with another label than `Equities`.
 
 **Test.** `RealFileTest.refusesPricedTotalOfPartOfBook`, `readsTickerThatIsSumOfOneOfManyBooks`, 14 rows of its refusals and six of its valid files; `NamedImportTest.tickerWithSumOfAdjacentRowsNeedsTotalOnlyUntilItIsRegistered`.
+
+## Bug 861
+
+The fix of 744 let any total option confirm a labelled row. Two offsetting books with a `TOTAL` each then loaded with the true `--total-quantity 0`, because the subtotals cancel. A total of 0 now confirms nothing. `RealFileTest.refusesByCause` has the case.

@@ -17,4 +17,7 @@ A refused run with other options in between discarded the first time (648). The 
 Taking the second run's time would drop a fill that arrives while the operator adds `--overwrite`, and the two histories look the same. So unless the first run has confirmed the file or left a book suspended, an execution between the runs is added, and halts its book.
 Such a repetition reads the suspension of each of its books.
 
+**Bug 862 remains of it.** If that second run is interrupted, the third takes the first for the interrupted one, and halts nothing. Halting after every interruption would break the promise that an interrupted import can be repeated after fills.
+The second run would have to store its time in the import's row, which was not built. `repeatedOverwriteAsOfNowHaltsForFillSinceRefusedRun` is expected to fail.
+
 **Test.** `ExportStateTest.repeatedOverwriteAsOfNowKeepsFillThatFollowsItsFirstRun` and `overwriteAsOfNowHaltsForFillSinceRefusedRun`. The tester's script of 548 passes on real processes.

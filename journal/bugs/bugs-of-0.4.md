@@ -239,12 +239,12 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 645 | [An edited export doubled a fill of its first seconds](bug-645-edited-export-doubles-fill.md) |
 | 740, 760 | [A halted book was exported as reconciled](bug-740-halt-hides-unreconciled-book.md) |
 | 741, 821, 823 | [A repeated import after a restore reset a lowered limit](bug-741-reload-resets-limit.md) |
-| 742 | [A refused import fixed `now` for its later runs](bug-548-repeated-overwrite-drops-fill.md) |
-| 743 | [A cluster's own export gave a cutoff to a position with only ticks](bug-743-own-export-sets-cutoff.md) |
+| 742, 862 | [A refused import fixed `now` for its later runs](bug-548-repeated-overwrite-drops-fill.md) |
+| 743, 860 | [A cluster's own export gives a cutoff to a position with only ticks](bug-743-own-export-sets-cutoff.md) |
 | 822 | [Another cluster took the export of a flat book for its own](bug-822-flat-export-counts-as-own.md) |
 | 824 | [The checks of subtotals and profits refused ordinary files](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
 | 820 | [An import did not halt a book that another halt bound](bug-820-halt-hides-lost-orders.md) |
-| 744 | [A priced total of unsigned short quantities was loaded](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
+| 744, 861 | [A priced total of unsigned short quantities was loaded](bug-230-total-row-as-cash.md#subtotals-with-a-quantity-and-a-price) |
 | 570 | [A copy's writer that lagged was never replaced](bug-570-lagging-writer.md) |
 | 571 | [A full row memory rejected the fills of granted orders](bug-571-full-memory-rejects-granted-fills.md) |
 | 660 | [A close beside one crash ended as `CLOSED`, although the cluster needed that directory](bug-660-close-beside-crash.md) |
@@ -252,7 +252,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | 682 | [One leg that was booked again completed the next trade](bug-526-corrected-summary-frees-legs.md) |
 | 710 | [A future failed with `OutOfMemoryError` instead of an outcome](bug-710-future-fails-on-full-heap.md) |
-| 720 to 722, 800, 803, 805 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
+| 720 to 722, 800, 803, 805, 863 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
 | 700 | [`getMinExpiredAgeMs` exceeded the age of an expired row](bug-700-min-expired-age.md) |
 | 711 | [A leaving writer failed when its successor paused](bug-711-leaving-writer-fails.md) |
 | 723, 807 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |

@@ -2,13 +2,11 @@ package io.stategrid.fix;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.stategrid.fix.VenueModel.ModelOrder;
 import io.stategrid.risk.RiskStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -63,7 +61,7 @@ class GatewayGapTest extends VenueModelFixture {
   @ParameterizedTest
   @ValueSource(ints = {2000, -1})
   void refusesOrdersAfterLastMessageHasWrongBodyLength(int lengthError) throws Exception {
-    startGateway();
+    startGateway("HeartBtInt=3600"); // No later message may reveal the error.
     ModelOrder order = placeOrder("a", 100);
     synchronized (session) {
       session.sendMessage("0", "");
@@ -71,10 +69,7 @@ class GatewayGapTest extends VenueModelFixture {
       session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields, lengthError, 0));
     }
 
-    // The heartbeat timeout is longer, and also ends the connection.
-    assertTimeoutPreemptively(
-        Duration.ofSeconds(60),
-        () -> waitUntil(() -> reserveInOtherProcess() == RiskStatus.UNRECONCILED));
+    waitUntil(() -> reserveInOtherProcess() == RiskStatus.UNRECONCILED);
 
     assertEquals(1, session.connectionCount);
     session.closeConnection();
@@ -83,7 +78,7 @@ class GatewayGapTest extends VenueModelFixture {
 
   @Test
   void lineBreakAfterEachMessageIsNoLag() throws Exception {
-    startGateway();
+    startGateway("HeartBtInt=3600"); // No later message may end a lag.
     session.sendMessage("0", "", fields -> SocketVenue.frameMessage(fields) + "\r\n");
     Thread.sleep(1000); // Several times the lag's limit
 

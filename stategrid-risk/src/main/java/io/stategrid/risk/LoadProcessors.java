@@ -208,10 +208,7 @@ final class LoadProcessors {
                     context, position, BookRows.getLimitRow(context), arguments.elapsedSeconds())
                 && Marks.isWrittenSince(context, position, mode.markTimes().fileTimeMs());
         long price = hasTick && !replacesMarks ? position.getLong(Position.MARK_PRICE) : markPrice;
-        // An export lists a position that has only ticks as flat, also if it lacks a fill.
-        boolean repeatsTick =
-            quantity == 0 && position.exists() && mode.markTimes().exportedTimeMs() != 0;
-        if (cutoffMs == 0 && !repeatsTick) {
+        if (cutoffMs == 0) {
           if (assumedCutoff == null) {
             assumedCutoff = beginBatch(context, items, padding.length);
           }

@@ -33,6 +33,8 @@ final class SpreadLegs {
    *     them again, so no leg counts for a later summary while this is positive.
    * @param hasListedLeg whether the totals include a leg from a statement, which may omit summaries
    * @param hasLeadingSummary whether the venue has reported a summary before all its legs
+   * @param isLeadUnconfirmed whether only a suspended source has shown that, so that a statement
+   *     may still bring legs that preceded the summary
    * @param gapTimeMs the venue's time of the last live summary that showed earlier ones to be lost,
    *     or 0
    */
@@ -49,6 +51,7 @@ final class SpreadLegs {
       int bustedLegCount,
       boolean hasListedLeg,
       boolean hasLeadingSummary,
+      boolean isLeadUnconfirmed,
       long gapTimeMs) {
     Spread withoutTotals() {
       return new Spread(
@@ -63,6 +66,7 @@ final class SpreadLegs {
           bustedLegCount,
           false,
           hasLeadingSummary,
+          isLeadUnconfirmed,
           gapTimeMs);
     }
   }
@@ -86,6 +90,8 @@ final class SpreadLegs {
 
   private static final BooleanField<Spread> HAS_LEADING_SUMMARY =
       TABLE.getSchema().getBooleanField("hasLeadingSummary");
+  private static final BooleanField<Spread> IS_LEAD_UNCONFIRMED =
+      TABLE.getSchema().getBooleanField("isLeadUnconfirmed");
   private static final LongField<Spread> GAP_TIME_MS = TABLE.getSchema().getLongField("gapTimeMs");
 
   /** How long a book waits for a trade's further legs before it needs a statement. */
@@ -156,9 +162,15 @@ final class SpreadLegs {
         && !awaitsLegs
         && missingCount >= row.getInt(LEG_COUNT)
         && !discardsTotals
-        && !BookSources.getSource(context, report.source()).getBoolean(BookSource.SUSPENDED)
-        && earlierQuantity >= order.getLong(OrderState.CUMULATIVE)) {
+        && earlierQuantity == order.getLong(OrderState.CUMULATIVE)) {
+      row.setBoolean(
+          IS_LEAD_UNCONFIRMED,
+          (!spread.hasLeadingSummary() || spread.isLeadUnconfirmed())
+              && BookSources.getSource(context, report.source()).getBoolean(BookSource.SUSPENDED));
       row.setBoolean(HAS_LEADING_SUMMARY, true);
+    } else if (report.leg() && report.statementId() != 0 && spread.isLeadUnconfirmed()) {
+      row.setBoolean(IS_LEAD_UNCONFIRMED, false);
+      row.setBoolean(HAS_LEADING_SUMMARY, false);
     }
     long quantity =
         Math.addExact(order.getLong(OrderState.SUMMARY_QUANTITY), report.leg() ? 0 : addedQuantity);
@@ -359,6 +371,7 @@ final class SpreadLegs {
             spread.bustedLegCount(),
             spread.hasListedLeg() || (trade.leg() && trade.statementId() != 0),
             spread.hasLeadingSummary(),
+            spread.isLeadUnconfirmed(),
             spread.gapTimeMs()));
     return missingCount;
   }

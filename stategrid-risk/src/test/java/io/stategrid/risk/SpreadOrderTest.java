@@ -213,6 +213,23 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void summaryOfSuspendedSourceLeadsIfStatementBringsNoLeg() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 10);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 10);
+    reconciler.suspendBook(BOOK);
+    applySummary("1", 10, 30);
+    applyReport(sale);
+    applyReport(purchase);
+    reconcileBook(createStatus("a", 10, 30), sale, purchase);
+    applyLegs("2", 10);
+
+    applySummary("3", 10, 10);
+
+    assertEquals(2, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
   void legsOfLostSummaryCompleteNoLaterSummary() {
     reserveSpread(40);
     applySummary("1", 10, 30);

@@ -69,7 +69,10 @@ public final class PositionReader {
     totalsCheck = new TotalsCheck(layout, fields);
     isExport = layout.hasExportTotals();
     hasTotalExposure = format.getTotalExposure() != null;
-    hasTotalOption = hasTotalExposure || format.getTotalQuantity() != null;
+    // Subtotals of a total of 0 cancel, so it confirms no row.
+    hasTotalOption =
+        Stream.of(format.getTotalExposure(), format.getTotalQuantity())
+            .anyMatch(total -> total != null && total.signum() != 0);
     this.known = known;
     stateColumns = Column.STATE.stream().filter(layout::hasColumn).toList();
     if (format.book != null && layout.hasColumn(Column.BOOK)) {

@@ -121,6 +121,7 @@ class RealFileTest {
           @;1,A,100,20;2,B,50,10;DESK,TOTAL,150,30;3,C,20,20||has the sum of adjacent rows
           @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;Total,4,320,||has the sum of adjacent rows
           @;1,A,1,2;1,B,2,2;1,TOTAL,3,9;2,TOTAL,50,9;3,TOTAL,200,9||has the sum of the other rows' quantities
+          @;1,A,100,10;1,B,50,10;1,TOTAL,150,10;2,A,-100,10;2,B,-50,10;2,TOTAL,-150,10|--total-quantity=0|has the sum of
           @,Side;1,A,100,10,Short;1,B,50,10,Short;1,TOTAL,150,10,Short||has the sum of adjacent rows
           @;1,A,100,20;1,B,50,10;1,TOTAL,150,30;1,C,20,20;2,TOTAL,7,1||line 6: instrument="TOTAL" has the sum of adjacent rows in another book
           @;1,A,100,20;1,B,7,1;1,C,50,10;1,Total Equities,150,16.67||names a category

@@ -322,6 +322,24 @@ final class ExportStateTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "862: the interrupted run does not store that it followed a refused one.",
+      withExceptions = AssertionError.class)
+  void repeatedOverwriteAsOfNowHaltsForFillSinceRefusedRun() throws IOException {
+    Path file = writeFile("1,7,0,10,,");
+    cluster.runCommand("import", file, "--as-of=now").assertMatches(1);
+    bookTrade(cluster, System.currentTimeMillis() - 1);
+    interruptOverwrite(file);
+
+    cluster.runCommand("import", file, "--overwrite", "--as-of=now").assertMatches(0);
+
+    assertEquals(RiskStatus.HALTED, reserveOrder(cluster, 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "743: the export equals that of another cluster, in which the position is flat.",
+      withExceptions = AssertionError.class)
   void ownExportGivesNoCutoffToPositionWithOnlyTicks() {
     long tradeTimeMs = System.currentTimeMillis() - 60_000;
     Grid member = other.members.getMember(0);
@@ -333,6 +351,22 @@ final class ExportStateTest {
     bookTrade(other, tradeTimeMs);
 
     assertEquals(5, readPosition(other).quantity());
+  }
+
+  @Test
+  void flatExportOfOtherClusterGivesCutoffToPositionWithOnlyTicks() throws IOException {
+    long tradeTimeMs = System.currentTimeMillis() - 60_000;
+    Grid member = other.members.getMember(0);
+    member.update(RiskModel.CREATE_BOOK, 1, new AmountArguments(10000_0000)).getValueOrThrow();
+    member.update(RiskModel.MARK, 1, new MarkArguments(7, 10_0000, 1)).getValueOrThrow();
+    Path file = writeFile("1,7,0,10,10000,");
+    cluster.runCommand("import", file, "--overwrite", "--as-of=now").assertMatches(0);
+    cluster.runCommand("export", export).assertMatches(0);
+    other.runCommand("import", export).assertMatches(0);
+
+    bookTrade(other, tradeTimeMs);
+
+    assertEquals(0, readPosition(other).quantity());
   }
 
   @ParameterizedTest

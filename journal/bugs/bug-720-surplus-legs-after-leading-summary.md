@@ -29,6 +29,7 @@ The three earlier rules stay. They cover an order whose first trade is the distu
 
 **Bug 800.** The first form of this fix still discarded balanced totals after 5 idle seconds and at each statement, so they never matched `CumQty` again. At a venue that uses both orders for one spread, a filled order then stayed reserved,
 or its book refused orders, without any fault. The next test found that. Balanced totals now stay.
+At first they did only once a summary had led, so an order whose first trade had its legs first, and whose others were over 5 s apart, never showed that (864).
 
 **Bug 803.** It also took any summary without legs for a leading one. A disconnection that lost a trade's legs then marked a venue that reports legs first, and its book refused 14 or 21 of 21 orders. Ignoring every summary of a suspended source brought 720 back for an order whose first trade was resent (863).
 Such a summary now counts, until a statement brings a leg that the order lacked.
@@ -37,5 +38,5 @@ Such a summary now counts, until a statement brings a leg that the order lacked.
 
 **Cost.** 10 bytes in the row, which now outlasts a statement. At such a venue, after a lost report or a lowered trade of the order, legs that precede their summary leave it reserved until the next statement.
 
-**Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary`, `summaryOfSuspendedSourceLeadsIfStatementBringsNoLeg` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.
+**Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary`, `summaryOfSuspendedSourceLeadsIfStatementBringsNoLeg`, `summaryAfterIdlePeriodLeadsAlthoughEarlierLegsCameFirst` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.
 `legsMayPrecedeSummaryAfterFollowingOneWhileNoReportIsLost` and `legsStillPrecedeSummariesAfterStatement` guard the cost, with `legsStillPrecedeSummariesAfterLossOfOneTradesLegs`. The testers' scripts pass on real processes.

@@ -252,7 +252,7 @@ The O numbers are limits that the release admitted. A file can cover several num
 | 681 | [The legs that a statement had booked completed a later summary](bug-526-corrected-summary-frees-legs.md) |
 | 682 | [One leg that was booked again completed the next trade](bug-526-corrected-summary-frees-legs.md) |
 | 710 | [A future failed with `OutOfMemoryError` instead of an outcome](bug-710-future-fails-on-full-heap.md) |
-| 720 to 722, 800, 803, 805, 863 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
+| 720 to 722, 800, 803, 805, 863, 864 | [Surplus legs completed every later summary](bug-720-surplus-legs-after-leading-summary.md) |
 | 700 | [`getMinExpiredAgeMs` exceeded the age of an expired row](bug-700-min-expired-age.md) |
 | 711 | [A leaving writer failed when its successor paused](bug-711-leaving-writer-fails.md) |
 | 723, 807 | [A backlog of reports kept a confirmed cancellation from the venue](bug-723-backlog-blocks-cancellation.md) |

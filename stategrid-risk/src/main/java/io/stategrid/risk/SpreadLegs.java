@@ -228,8 +228,7 @@ final class SpreadLegs {
 
   /** Such totals stay, because only they show that no report of the order has been lost. */
   private static boolean isBalanced(Spread spread) {
-    return spread.hasLeadingSummary()
-        && !spread.incomplete()
+    return !spread.incomplete()
         && !spread.hasListedLeg()
         && spread.bustedLegCount() == 0
         && decodeLegs(spread.legs()).values().stream().noneMatch(leg -> isAhead(leg, spread));
@@ -291,7 +290,7 @@ final class SpreadLegs {
           OrderState.UPDATE_TIME_MS,
           Math.max(order.getLong(OrderState.UPDATE_TIME_MS), waitStartMs));
       LegReservations.clearAmendments(context, orderId);
-    } else if (!isBalanced(row.get())) {
+    } else if (!row.getBoolean(HAS_LEADING_SUMMARY) || !isBalanced(row.get())) {
       int bustedLegCount = row.getInt(BUSTED_LEG_COUNT);
       boolean hasLeadingSummary = row.getBoolean(HAS_LEADING_SUMMARY);
       releaseSummaries(context, orderId, order);

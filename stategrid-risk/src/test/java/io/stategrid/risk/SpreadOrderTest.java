@@ -230,6 +230,21 @@ class SpreadOrderTest extends BookFixture {
   }
 
   @Test
+  void summaryAfterIdlePeriodLeadsAlthoughEarlierLegsCameFirst() {
+    reserveSpread(40);
+    applyLegs("1", 10);
+    applySummary("1", 10, 30);
+    book.advanceTime(Duration.ofSeconds(6));
+    applySummary("2", 10, 20);
+    applyLegs("2", 10);
+    applyLegs("3", 10);
+
+    applySummary("4", 10, 0);
+
+    assertEquals(2, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
   void legsOfLostSummaryCompleteNoLaterSummary() {
     reserveSpread(40);
     applySummary("1", 10, 30);

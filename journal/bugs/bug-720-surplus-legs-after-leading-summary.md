@@ -36,6 +36,10 @@ Such a summary now counts, until a statement brings a leg that the order lacked.
 
 **Bug 805.** It skipped only listed legs that were strictly older than the awaited summary. With times in whole seconds, 721 remained. Skipping equal times after every summary would have delayed each statement that brings a summary's own legs, so it takes a gap in `CumQty`.
 
+**Still open.** 720 remains for an order whose only trade came by a statement, because no live summary has led yet: 5 of 5 orders were granted.
+I tried to let only a summary's bust, and not its correction, cancel the count of lowered legs. That passed the open bug's test, and failed `legsPrecedeSummaryAfterTradeIsLoweredAndBookedAgain`: it is bug 680 for each lowered trade of a venue that reports legs first.
+Learning the order of reports for each source instead of each order would cover most such orders, and was not built. `listedLegsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary` is expected to fail.
+
 **Cost.** 10 bytes in the row, which now outlasts a statement. At such a venue, after a lost report or a lowered trade of the order, legs that precede their summary leave it reserved until the next statement.
 
 **Test.** In `SpreadOrderTest`: `legsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary`, `legsOfReleasedSummaryCompleteNoLaterSummary`, `legsOfLostSummaryCompleteNoLaterSummary`, `summaryOfSuspendedSourceLeadsIfStatementBringsNoLeg`, `summaryAfterIdlePeriodLeadsAlthoughEarlierLegsCameFirst` and `listedLegsOfEarlierTradeCompleteNoPendingSummary`.

@@ -183,6 +183,26 @@ class SpreadOrderTest extends BookFixture {
     OrderReport purchase = createLeg(BUY_LEG, "1", 20);
     applyReport(sale);
     applyReport(purchase);
+
+    assertRebookedLegsCompleteNoLaterSummary(sale, purchase);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "720: no live trade has shown that the venue reports summaries first.",
+      withExceptions = AssertionError.class)
+  void listedLegsThatAreBookedAgainAfterLoweredSummaryCompleteNoLaterSummary() {
+    reserveSpread(40);
+    OrderReport summary = createTrade("a", "1", 20).toBuilder().setSummary(2, 40).build();
+    OrderReport sale = createLeg(SELL_LEG, "1", 20);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 20);
+    book.advanceTime(Duration.ofMillis(1));
+    reconcileBook(createStatus("a", 20, 20), summary, sale, purchase);
+
+    assertRebookedLegsCompleteNoLaterSummary(sale, purchase);
+  }
+
+  private void assertRebookedLegsCompleteNoLaterSummary(OrderReport sale, OrderReport purchase) {
     applyReport(
         createAmendment(ReportType.CORRECTION, "c", "1", 10).toBuilder().setSummary(2, 40).build(),
         10,
@@ -242,6 +262,28 @@ class SpreadOrderTest extends BookFixture {
     applySummary("4", 10, 0);
 
     assertEquals(2, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
+  }
+
+  @Test
+  void legsPrecedeSummaryAfterTradeIsLoweredAndBookedAgain() {
+    reserveSpread(40);
+    OrderReport sale = createLeg(SELL_LEG, "1", 20);
+    OrderReport purchase = createLeg(BUY_LEG, "1", 20);
+    applyReport(sale);
+    applyReport(purchase);
+    applySummary("1", 20, 20);
+    OrderReport saleBust = createBust(sale);
+    OrderReport purchaseBust = createBust(purchase);
+    applyReport(saleBust);
+    applyReport(purchaseBust);
+    applyLegs("again", 10);
+    applyReport(
+        createAmendment(ReportType.CORRECTION, "c", "1", 10).toBuilder().setSummary(2, 40).build(),
+        10,
+        30);
+    applyLegs("2", 10);
+    applySummary("2", 10, 20);
+    assertEquals(0, book.getRecord(OrderState.OPEN_TABLE, ORDER_ID).missingLegCount());
   }
 
   @Test

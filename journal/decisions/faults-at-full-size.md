@@ -27,7 +27,7 @@ The run of `4dfca5bf` also had a profiler in every process, at 50 samples a seco
 | The split of 4 s: the median host; the last | 6.9; 7.3 | 5.1; 8.4 | 4.4; 5.1 |
 | Rejoin after the leaves and the crash, s | 8.6, 10, 34 | 30, 25, 16 | 8.2, 8.9, 7.2 |
 
-**The first question stays open.** The newer code acknowledged less during the faults, and more after them. Its hosts lost two to three times as much CPU time, so one pair of runs cannot separate the two causes.
+**These runs left the first question open.** The newer code acknowledged less during the faults, and more after them. Its hosts lost two to three times as much CPU time, so one pair of runs cannot separate the two causes.
 
 **The long outages are those of starved callers, not of partitions.** The runner reports the longest outage of any process. In `outages.csv`, the 25 longest of the second run were all on five hosts, and the median host's never exceeded 1.8 s outside the split.
 No epoch of the hottest partition took over 0.63 s to open. The earlier run's 13.7 s were seen on a starved host too.
@@ -43,6 +43,25 @@ Making them yield would gain at most a sixth of that thread, and would send the 
 
 **With spare cores, the median host is within 500 ms at every fault but the split.** The last host missed that at two of four. The kill of one process stopped no host for over 0.37 s, so the 3.2 s of release 0.4 did not recur, and its cause remains unknown.
 That run's three last hosts had lost 42 to 59% of their time to the hypervisor, and here too the host with the longest outages had lost over two cores.
+
+## Alternating runs of the final code
+
+The work on speed did not make this scenario worse. `b9dcc881`, whose core is that of 0.5, and `5e5380fb` ran in the order of the columns on one set of 60 VMs of 4 cores, without a profiler. None had a violation.
+
+| | `b9dcc881` | `5e5380fb` | `5e5380fb` | `b9dcc881` |
+| --- | --- | --- | --- | --- |
+| Cores that the hypervisor withheld: the median host; the 90% host | 0.14; 0.45 | 0.11; 0.31 | 0.11; 0.29 | 0.11; 0.35 |
+| Acknowledged fills; marks, % | 99.69; 96.6 | 79.3; 76.9 | 95.4; 87.7 | 99.49; 96.8 |
+| The same in the 20 s after the faults | All | 83.9; 79.0 | 99.99; 96.4 | 99.02; 95.2 |
+| Local reads, %: during the faults; afterwards | 95.3; 97.8 | 76.1; 75.7 | 76.2; 81.7 | 94.6; 98.6 |
+| Primary changes; cores | 104; 97 | 220; 115 | 270; 122 | 104; 97 |
+| Outage of the last host, s: two leaves, the pause, the crash, one kill | 3.4, 5.9, 0.7, 3.2, 4.6 | 6.5, 10.0, 5.3, 5.7, 6.0 | 6.5, 8.2, 9.3, 8.3, 10.3 | 4.1, 5.3, 2.0, 1.4, 0.8 |
+| Longest outage of any process, s | 9.1 | 10.2 | 10.5 | 9.9 |
+
+So `5e5380fb`'s 99.98% above was a good run: its own spread is far larger than the difference that raised the question. In its first run here, the hosts' schedules differed by 0.3 s. About 1 MB was copied from each host during each of the last three runs.
+
+**The goal of every fill and 2 s is still missed.** The longest outages of the final code were those of single processes, 16 and 17 s after the preceding fault, and were not traced. In the warm-up, which the table leaves out, cold JVMs made some callers wait for up to 15 s.
+A first series of the same four runs was lost: its output exceeded what can be copied at once, and I released the machines before I had checked the copy.
 
 ## A power loss on every host
 
